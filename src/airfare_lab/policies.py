@@ -61,10 +61,13 @@ class EqualShares(WithoutChoice, WithoutPrices, WithoutSearch):
         _grant_in_order(draft, lambda path, layer: path.curve.kbps[layer])
         fullest = draft.loads.index(max(draft.loads))
         paths = [path for path in draft.paths if draft.shares(path.route)[fullest]]
-        next_rates = [path.curve.kbps[path.target + 1] for path in paths if path.target < path.ceiling]
-        for path in paths if next_rates else ():
-            if path.curve.kbps[path.target - 1] >= min(next_rates):
-                draft.move(path, path.target - 1)
+        slowest = min([path for path in paths if path.target < path.ceiling], key=partial(_kbps, more=1), default=None)
+        fastest = max(paths, key=partial(_kbps, more=-1), default=None)
+        if slowest and fastest and _kbps(slowest, more=1) <= _kbps(fastest, more=-1):
+            freed = draft.loads_with(fastest, fastest.target - 1, draft.loads)
+            if _fits(draft, slowest, slowest.target + 1, freed):
+                draft.move(fastest, fastest.target - 1)
+                draft.move(slowest, slowest.target + 1)
 
 
 class Silent(WithoutChoice, WithoutSearch):
@@ -93,9 +96,17 @@ def _grant_in_order(draft: Draft, order: Callable[[Path, int], float]) -> None:
     """Grants each layer that is wanted, if it fits."""
     wanted = [(path, layer) for path in draft.paths for layer in range(path.target + 1, path.ceiling + 1)]
     for path, layer in sorted(wanted, key=lambda each: order(*each)):
-        rows = zip(draft.loads_with(path, layer, draft.loads), draft.limits, draft.shares(path.route), strict=True)
-        if layer > path.target and all(load <= limit for load, limit, share in rows if share):
+        if layer > path.target and _fits(draft, path, layer, draft.loads):
             draft.move(path, layer)
+
+
+def _fits(draft: Draft, path: Path, layers: int, loads: list[float]) -> bool:
+    rows = zip(draft.loads_with(path, layers, loads), draft.limits, draft.shares(path.route), strict=True)
+    return all(load <= limit for load, limit, share in rows if share)
+
+
+def _kbps(path: Path, more: int) -> float:
+    return path.curve.kbps[path.target + more]
 
 
 RIVALS: dict[str, Callable[[], Policy]] = {

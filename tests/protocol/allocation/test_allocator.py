@@ -5,10 +5,11 @@ from msgspec.structs import replace
 
 from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import MAX_CHANNEL, Why
+from airfare.protocol.allocation import constants
 from airfare.protocol.allocation.facts import Clearance
 from airfare.protocol.allocation.policy import Policy
 from airfare.protocol.wire import Obstacle, Standing
-from tests.protocol.allocation.bench import Bench
+from tests.protocol.allocation.bench import NEWS, Bench
 
 FLAT = ((1000, 50),)
 
@@ -185,6 +186,31 @@ def test_a_brake_takes_upper_layers_until_it_is_released():
     bench.link("ab", 50_000, brake_kbps=None)
     bench.run(1)
     assert [path.sending for path in paths] == [4, 4]
+
+
+def test_a_slow_processor_spreads_many_rulings_over_short_steps():
+    bench = Bench()
+    bench.clock.stopwatch = lambda: 0.002 * len(bench.log)
+    bench.link("ab", 10_000_000)
+    paths = [bench.start("ab", standing=Standing.SETTLED) for _ in range(500)]
+    bench.run(0)
+    assert 0 < len(bench.log) < 100
+    bench.run(0.1)
+    assert all(path.reserved == 4 for path in paths)
+
+
+def test_a_zone_that_surveys_only_samples_of_its_paths_is_filled_and_priced_alike(monkeypatch):
+    def settle():
+        bench = Bench()
+        link = bench.link("ab", 200_000)
+        for n in range(120):
+            bench.start("ab", tuple((kbps, 100 / (1 + (200 + 9 * n) / kbps)) for kbps, _ in NEWS))
+        bench.run(30)
+        return bench.load("ab"), bench.allocator.load_of(link).price
+
+    _, price = settle()
+    monkeypatch.setattr(constants, "SURVEY_PATHS", 40)
+    assert settle() == (pytest.approx(0.945, abs=0.0051), pytest.approx(price, rel=0.2))
 
 
 def test_a_greedy_policy_overloads_no_group_and_keeps_no_base_layer_waiting():

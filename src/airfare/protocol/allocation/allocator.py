@@ -5,7 +5,8 @@ now (the commit rule). It looks only at the paths that have changed, and at thos
 """
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from itertools import takewhile
 from typing import TypeVar
 
 from airfare.model.ladder import MAX_LAYERS
@@ -21,7 +22,7 @@ from airfare.protocol.allocation.reports import NO_LOAD, Reports
 from airfare.protocol.allocation.sharing import Sharing
 from airfare.protocol.allocation.zone import Zone
 from airfare.protocol.clock import Alarm, Clock
-from airfare.protocol.constants import MAX_LOAD
+from airfare.protocol.constants import MAX_LOAD, SLICE, SLICE_GAP_S
 from airfare.protocol.wire import Obstacle, Standing
 
 Member = TypeVar("Member")
@@ -54,6 +55,7 @@ class Allocator:
         self._starts: dict[Path, None] = {}
         self._preempted: dict[Path, Group] = {}
         self._rising: dict[Path, None] = {}  # the paths whose targets are not yet reserved
+        self._unsent: dict[Path, None] = {}  # the paths whose rulings may have changed since they were last sent
         self._radio_limited: dict[Path, int] = {}
         self._watching: dict[Path, None] = {}  # the paths whose rulings describe their groups
         self.is_pressed = False  # whether a base layer waits for airtime
@@ -93,7 +95,7 @@ class Allocator:
         if own := self._zone.paths.get(path):
             self._zone.remove_path(own)
             self._sharing.plan_at = -math.inf
-            for paths in self._starts, self._preempted, self._rising, self._radio_limited, self._watching:
+            for paths in self._starts, self._preempted, self._rising, self._unsent, self._radio_limited, self._watching:
                 paths.pop(own, None)
             self._plan_after(c.SOON_S)
 
@@ -144,7 +146,7 @@ class Allocator:
             link.changed_at = math.inf
         self._fallen.clear()
         sharing.plan(now, orders, self._waiting_bases(now))
-        sharing.thin(now, orders)
+        sharing.thin(orders)
         self._rested_at = now + c.GAP_PER_PATH_S * (len(zone.changed) + len(self._rising) + len(self._radio_limited))
         self._rule(now)
         self._overloads.note_ends(now)
@@ -259,32 +261,46 @@ class Allocator:
     # Rulings
 
     def _rule(self, now: float) -> None:
-        """Sends the cuts, and then the raises that the commit rule allows. No upper layer overtakes a base layer."""
+        """Sends the cuts at once. On a slow processor the other rulings are spread over steps, oldest first."""
         zone = self._zone
         changed, zone.changed = zone.changed, {}
+        self._unsent |= changed
         self._reports.forget()
         for path in changed:
-            if path.target < path.kept and path.ceiling:
+            _include(self._rising, path, path.target > path.facts.reserved and path.facts.is_whole)
+            if (path.target < path.kept and path.ceiling) or path.obstacle is Obstacle.PREEMPTED:
                 path.limit = path.target
-                self._overloads.note_cut(now, path)
-            elif path.obstacle is Obstacle.PREEMPTED:
-                path.limit = 0
                 if path.kept:
                     self._overloads.note_cut(now, path)
-            _include(self._rising, path, path.target > path.facts.reserved and path.facts.is_whole)
-            if path not in self._rising:
+            if min(path.limit, path.thin_to) < path.kept:
                 self._send(path, min(path.facts.reserved, path.target))
         zone.weigh()
-        held = {group: group.load.held for group in zone.groups}
-        pressed: set[Group] = set()
-        for path in sorted(self._rising, key=lambda path: (path.kept > 0, not path.facts.standing, path.born_at)):
-            reserved = self._reserve(path, held, pressed)
-            if path in changed or reserved != path.facts.reserved:
-                self._send(path, reserved)
-            _include(self._rising, path, reserved < path.target)
-        self.is_pressed = bool(pressed) or any(map(preemption.waits_for_a_start, zone.groups))
+        has_raised_all = self._raise()
+        for path in self._while_there_is_time(list(self._unsent)):
+            self._send(path, min(path.facts.reserved, path.target))
+        if self._unsent or not has_raised_all:
+            self._alarm.within(SLICE_GAP_S)
         zone.weigh()
         self._reports.forget()
+
+    def _raise(self) -> bool:
+        """Sends the raises that the commit rule allows, base layers first. Returns whether it had time for all."""
+        held = {group: group.load.held for group in self._zone.groups}
+        pressed: set[Group] = set()
+        count = 0
+        for path in sorted(self._rising, key=lambda path: (path.kept > 0, not path.facts.standing, path.born_at)):
+            if count >= SLICE and not self._clock.has_time:
+                return False
+            if (reserved := self._reserve(path, held, pressed)) != path.facts.reserved:
+                self._send(path, reserved)
+                count += 1
+            _include(self._rising, path, reserved < path.target)
+        self.is_pressed = bool(pressed) or any(map(preemption.waits_for_a_start, self._zone.groups))
+        return True
+
+    def _while_there_is_time(self, paths: list[Path]) -> Iterator[Path]:
+        yield from paths[:SLICE]
+        yield from takewhile(lambda _: self._clock.has_time, paths[SLICE:])
 
     def _reserve(self, path: Path, held: dict[Group, float], pressed: set[Group]) -> int:
         """Returns the layers to reserve: its target, or else what it has or its base layer. Adds them to `held`."""
@@ -315,6 +331,7 @@ class Allocator:
 
     def _send(self, path: Path, reserved: int) -> None:
         facts, last = path.facts, path.ruling
+        self._unsent.pop(path, None)
         path.idle_since = math.inf if reserved or facts.sending else min(path.idle_since, self._clock.now)
         if not facts.takes_rulings:
             return

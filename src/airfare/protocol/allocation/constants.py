@@ -81,6 +81,7 @@ SHORTLIST = 48  # between surveys, a large zone plans only for this many of the 
 # The search in still air
 SEARCH_WORK = 60_000  # the partial allocations that one pass may examine: about 0.1 s of a core
 MAX_BEAM = 150
+HURRIED_BEAM = 8  # once a slow processor has used up its slice of time
 SEARCH_GAP_S = 3.0  # the least time between searches
 CHOICE_S = 2.0  # past a round trip, a sender's choice at a new price takes up to this long to reach its steward
 SETTLED_S = 22.0  # after this long in still air, the dip of a swap could outlast the promised 30 s
@@ -101,4 +102,4 @@ BARGAIN_QUIET_S = 3.5  # it ends sooner if no toll has changed for this long, wh
 SOON_S = 0.02  # the least gap between plans after a change that a base layer or a raise may be waiting for
 TICK_S = 0.2  # the same after other changes
 GAP_PER_PATH_S = 0.0002  # added to either for each path that the last plan examined
-SURVEY_PER_PATH_S = 0.0006  # the least time between surveys, for each path that one examines
+SURVEY_PATHS = 800  # the most that one survey examines, which takes about 20 ms of a server's core

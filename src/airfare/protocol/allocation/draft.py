@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Mapping
 
 from airfare.protocol.allocation import constants as c
 from airfare.protocol.allocation.books import Group, Path, Route
+from airfare.protocol.clock import Clock
 from airfare.protocol.constants import MAX_LOAD
 
 
@@ -14,13 +15,14 @@ class Draft:
 
     def __init__(
         self,
-        now: float,
+        clock: Clock,
         groups: list[Group],
         paths: Iterable[Path],
         margins: Mapping[Group, float],
         may_rise: Callable[[Path], bool],
     ) -> None:
-        self.now, self.groups, self.may_rise = now, groups, may_rise
+        self.clock, self.groups, self.may_rise = clock, groups, may_rise
+        now = self.now = clock.now
         links = {link: None for group in groups for link in group.links}
         calm_since = max([max(link.stirred_at, link.readings.calm_since) for link in links])
         self.is_still, self.is_settled = now >= calm_since + c.STILL_S, now >= calm_since + c.SETTLED_S
@@ -81,14 +83,14 @@ class Draft:
             - switch_cost * ((layers != kept) - (target != kept))
         )
 
-    def excess(self, delays: Mapping[Group, float]) -> float:
+    def excess(self, groups: Iterable[Group]) -> float:
         """Returns the most by which any of these groups is over its limit."""
-        places = map(self._places.__getitem__, delays)
+        places = map(self._places.__getitem__, groups)
         return max([self.loads[place] - self.limits[place] for place in places], default=0)
 
     def cut_to_fit(self, delays: Mapping[Group, float]) -> None:
         """Cuts these groups until they fit, fullest first. Senders beyond a group's delay are cut only at need."""
-        for group in sorted(delays, key=lambda group: -self.excess({group: 0})):
+        for group in sorted(delays, key=lambda group: -self.excess([group])):
             place = self._places[group]
             if self.loads[place] > self.limits[place]:
                 self._cut(place, delays[group])

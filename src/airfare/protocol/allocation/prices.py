@@ -47,14 +47,24 @@ def least_total(paths: Collection[Path]) -> float:
 
 
 def demand(paths: Iterable[Path], scale: float) -> dict[Group, float]:
-    """Returns the loads if each stream sent the layers that are worth their price, with this zone's prices scaled."""
+    """Returns the loads if each stream sent the layers that are worth their price, with this zone's prices scaled.
+
+    The paths may be a sample, so each load is scaled up by the share of the group's planned load that they have.
+    """
     kbps: dict[Route, float] = defaultdict(float)
+    planned_kbps: dict[Route, float] = defaultdict(float)
     for path in paths:
         route, curve, facts = path.route, path.curve, path.facts
+        planned_kbps[route] += curve.kbps[path.target]
         most = path.ceiling if scale >= 1 else max(min(curve.top, facts.allowed_elsewhere), 1)
         kbps[route] += curve.kbps[
             1 if scale == math.inf else curve.demand(scale * route.price + facts.rent / 1000, most)
         ]
+    loads, sampled = _loads(kbps), _loads(planned_kbps)
+    return defaultdict(float, {g: load / sampled[g] * g.load.planned for g, load in loads.items() if sampled[g]})
+
+
+def _loads(kbps: Mapping[Route, float]) -> dict[Group, float]:
     loads: dict[Group, float] = defaultdict(float)
     for route, total in kbps.items():
         for group, share in route.shares.items():

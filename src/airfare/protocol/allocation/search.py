@@ -11,7 +11,14 @@ from operator import itemgetter
 from typing import NamedTuple, TypeAlias
 
 from airfare.protocol.allocation.books import Path
-from airfare.protocol.allocation.constants import GOOD_ENOUGH, KEPT_BONUS, MAX_BEAM, OFFER_WORTH, SEARCH_WORK
+from airfare.protocol.allocation.constants import (
+    GOOD_ENOUGH,
+    HURRIED_BEAM,
+    KEPT_BONUS,
+    MAX_BEAM,
+    OFFER_WORTH,
+    SEARCH_WORK,
+)
 from airfare.protocol.allocation.draft import Draft
 
 
@@ -105,7 +112,7 @@ def _beam(draft: Draft, values: Values, width: int, price_scale: float) -> list[
                 if more <= room
             ]
         beam = []
-        for score, used, partial, layers in _select(grown, width):
+        for score, used, partial, layers in _select(grown, width if draft.clock.has_time else min(width, HURRIED_BEAM)):
             more, value = kbps[layers] - kbps[1], values[path][layers]
             loads = [load + more * share for load, share in zip(partial.loads, shares, strict=True)]
             beam.append(Partial(score, partial.value + value, used, loads, (*partial.layers, layers)))

@@ -3,6 +3,7 @@
 Where there is room, a path's target depends on nothing but its own facts, so a change costs the same however many
 streams there are. Only the groups that are short of airtime are planned. Once a period, a *survey* of their paths moves
 the prices and shortlists the paths whose layers are nearest the margin. The plans in between look only at those.
+Among thousands of paths, each survey takes a different sample.
 """
 
 import heapq
@@ -13,15 +14,15 @@ from collections.abc import Callable, Collection, Iterable
 from airfare.model.ladder import MAX_LAYERS
 from airfare.protocol.allocation import constants as c
 from airfare.protocol.allocation import prices
-from airfare.protocol.allocation.bargain import Bargain
 from airfare.protocol.allocation.books import Group, Path, Room, paths_in
 from airfare.protocol.allocation.draft import Draft
 from airfare.protocol.allocation.overloads import Orders
 from airfare.protocol.allocation.policy import Policy
-from airfare.protocol.allocation.search import search
+from airfare.protocol.allocation.still_air import StillAir
+from airfare.protocol.allocation.thinning import thinned_layers
 from airfare.protocol.allocation.zone import Zone
 from airfare.protocol.constants import MAX_LOAD
-from airfare.protocol.wire import Standing, from_log_scale
+from airfare.protocol.wire import Standing
 
 _LAYERS_AHEAD = {Room.NONE: 0, Room.ASKED: 0, Room.HOPED: 1, Room.WANTED: MAX_LAYERS}
 
@@ -32,13 +33,12 @@ class Sharing:
         self.survey_at = -math.inf
         self.plan_at = -math.inf  # until then, the policy has nothing new to go on
         self.rest_s = 0.0  # while processors are short, what is only an improvement waits this long
+        self._surveys = 0
         self._shared_at = -math.inf
         self._is_still = False  # as of the last survey
         self._shortlist: dict[Path, None] = {}
         self._thinned: dict[Path, int] = {}
-        self._bargain = Bargain()
-        self._search_at = -math.inf
-        self._searched: object = None  # what the last search was given
+        self._still_air = StillAir(policy)
 
     def aim(self, path: Path, now: float) -> None:
         """Brings a path's ceiling and target in line with its own facts.
@@ -90,22 +90,26 @@ class Sharing:
     def survey(self, now: float) -> None:
         zone = self._zone
         groups = [group for group in zone.groups if group.is_planned or group.price]
-        paths = [path for path in paths_in(groups) if path.ceiling]
-        self.survey_at = now + max(c.PRICE_PERIOD_S, c.SURVEY_PER_PATH_S * len(paths), self.rest_s)
+        paths = [path for path in self._next_sample(list(paths_in(groups))) if path.ceiling]
+        self.survey_at = now + max(c.PRICE_PERIOD_S, self.rest_s)
         for route in zone.routes.values():
             prices.quote(route)
         self._is_still = all(now >= group.calm_since + c.STILL_S for group in groups or zone.groups)
         used = [group for group in groups if group.load.wanted]  # Stalled streams will all resume at once.
-        for group, price in zip(
-            used, self._policy.next_prices(used, paths, self._is_still) if used else (), strict=True
-        ):
+        next_prices = self._policy.next_prices(used, paths, self._is_still) if used else []
+        for group, price in zip(used, next_prices, strict=True):
             group.price = max(min(price, c.MAX_PRICE), group.price if now < group.price_stands_until else 0)
         for path in () if self._is_still else paths:
             path.forget_search()
         for route in zone.routes.values():
             prices.quote(route)
         zone.changed |= dict.fromkeys(filter(self._is_out_of_date, paths))
-        self._shortlist = dict.fromkeys(paths)
+        self._shortlist = {path: None for path in (*self._shortlist, *paths) if path.ceiling and path.is_planned}
+
+    def _next_sample(self, paths: list[Path]) -> list[Path]:
+        stride = math.ceil(len(paths) / c.SURVEY_PATHS) or 1
+        self._surveys += 1
+        return paths[self._surveys % stride :: stride]
 
     def has_news(self, path: Path) -> bool:
         """Whether a path's price is worth a ruling by itself: it has moved far, or would change the sender's choice."""
@@ -151,16 +155,16 @@ class Sharing:
             }
         delays |= orders.due
         if seniors := [group for group in delays if not group.is_planned]:
-            draft = Draft(now, seniors, paths_in(seniors), orders.margins, self._may_rise)
+            draft = Draft(zone.clock, seniors, paths_in(seniors), orders.margins, self._may_rise)
             draft.cut_to_fit({group: delays.pop(group) for group in seniors})
             self._adopt(draft)
         is_rested = now >= self._shared_at + self.rest_s
         is_due = is_rested and now >= self.plan_at
         if planned and (is_due or any(group.load.planned > MAX_LOAD for group in delays)):
             self.plan_at = now + c.TICK_S
-            draft = Draft(now, planned, self._shortlist, orders.margins, self._may_rise)
+            draft = Draft(zone.clock, planned, self._shortlist, orders.margins, self._may_rise)
             if draft.excess(delays) > _one_layer_each(draft) / 2:
-                draft = Draft(now, planned, paths_in(planned), orders.margins, self._may_rise)
+                draft = Draft(zone.clock, planned, paths_in(planned), orders.margins, self._may_rise)
             draft.cut_to_fit(delays)
             if draft.paths and is_rested:
                 self._shared_at = now
@@ -170,55 +174,19 @@ class Sharing:
             if len(self._shortlist) > 4 * c.SHORTLIST:
                 self._shortlist = dict.fromkeys(_nearest_the_margin(draft.paths))
 
-    def thin(self, now: float, orders: Orders) -> None:
-        """Where packets would queue, has relays drop the layers that have been cut, or will be after the grace."""
-        thinned = {
-            path: min(path.limit, path.target or path.limit) for path in self._thinned if path.facts.held > path.limit
-        }
-        queueing = [group for group in (*orders.due, *orders.in_grace) if group.load.kept > c.QUEUE_LOAD]
-        paths = paths_in(queueing)
-        thinned |= {
-            path: path.target
-            for path in paths
-            if path.target < path.kept and (path.ceiling or path.obstacle.stops_stream)
-        }
-        if in_grace := [group for group in queueing if group in orders.in_grace and not group.is_seniors]:
-            draft = Draft(now, in_grace, paths, {}, self._may_rise)
-            draft.cut_to_fit(dict.fromkeys(in_grace, math.inf))
-            thinned |= draft.undo()
+    def thin(self, orders: Orders) -> None:
+        thinned = thinned_layers(self._zone.clock, orders, self._thinned)
         for path in self._thinned | thinned:
             if path.facts in self._zone.paths and path.thin_to != thinned.get(path, MAX_LAYERS):
                 path.thin_to, self._zone.changed[path] = thinned.get(path, MAX_LAYERS), None
         self._thinned = {path: layers for path, layers in thinned.items() if path.facts in self._zone.paths}
 
     def _share_out(self, draft: Draft) -> None:
-        if not (draft.is_still and self._policy.searches):
-            self._policy.plan(draft)
-            return
-        highest = {
-            path: self._highest(path, draft.now) for path in draft.paths if not path.scouts and draft.may_rise(path)
-        }
-        if not self._bargain.step(draft, highest):
-            self._policy.plan(draft)
-            given = {
-                path: (most, path.ceiling, path.facts.allowed_elsewhere, path.facts.rent, draft.shares(path.route))
-                for path, most in highest.items()
-            }
-            if draft.now >= self._search_at and (given, draft.limits) != self._searched:
-                self._searched, self._search_at = (given, draft.limits), draft.now + c.SEARCH_GAP_S
-                search(draft, highest)
-        self._zone.changed |= dict.fromkeys(filter(self._is_out_of_date, highest))
-
-    def _highest(self, path: Path, now: float) -> int:
-        """A sender that goes on wanting less than it would choose at its price has a cap."""
-        facts = path.facts
-        price = (path.ruling.price + facts.rent) * from_log_scale(2)  # Prices are rounded on their way.
-        if facts.want >= self._policy.choose(facts.terms, price, facts.want):
-            path.wants_less_since = math.inf
+        if draft.is_still and self._policy.searches:
+            self._still_air.plan(draft)
+            self._zone.changed |= dict.fromkeys(filter(self._is_out_of_date, draft.paths))
         else:
-            path.wants_less_since = min(path.wants_less_since, now)
-        is_capped = now >= path.wants_less_since + 2 * facts.delay_s + c.CHOICE_S
-        return max(min(facts.want if is_capped else path.curve.top, path.radio_limit), path.target)
+            self._policy.plan(draft)
 
     def _is_out_of_date(self, path: Path) -> bool:
         return self.has_news(path) or (self.allowed(path), path.tolls) != (path.ruling.allowed, path.ruling.tolls)
@@ -240,10 +208,8 @@ def _room_in(group: Group, is_still: bool) -> Room:
     """In still air, a group that only other zones keep from filling up takes part in their bargains."""
     load = group.load
     for room, needed in (Room.WANTED, load.wanted), (Room.HOPED, load.hoped), (Room.ASKED, load.asked):
-        if needed + load.coming <= c.ROOMY_LIMIT - c.ROOMY_GAP * (room > group.room) and (
-            room is Room.WANTED or not is_still
-        ):
-            return room
+        if needed + load.coming <= c.ROOMY_LIMIT - c.ROOMY_GAP * (room > group.room):
+            return Room.NONE if is_still and room < Room.WANTED else room
     return Room.NONE
 
 
