@@ -11,11 +11,14 @@ from airfare_lab.chaos.trial import load_trial
 from airfare_lab.scenario import Crash, Restart
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Habits, Hazards
-from tests.lab.chaos.lateness import LATE, check_promises, replay
+from tests.lab.chaos.lateness import check_promises, replay
 from tests.lab.valleys import busy_valley_with_a_power_cut
 from tests.protocol.meshes import link, mesh, replies, start
 
 late = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/late-answers-to-starts.md")
+
+
+OLD_AND_LATE = pytest.mark.old_core_bug("a request waits for a restarted relay: journal/bugs/silent-neighbours.md")
 
 
 def backbone(relays):
@@ -79,13 +82,13 @@ def check_outages(seeds):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seeds", [[3], pytest.param([1, 2], marks=LATE)], ids=str)
+@pytest.mark.parametrize("seeds", [[3], pytest.param([1, 2], marks=OLD_AND_LATE)], ids=str)
 def test_a_start_that_was_first_sent_in_an_outage_is_answered_in_time(seeds):
     check_outages(seeds)
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seeds", [[911305654], [3], pytest.param([1, 2], marks=LATE)], ids=str)
+@pytest.mark.parametrize("seeds", [[911305654], [3], pytest.param([1, 2], marks=OLD_AND_LATE)], ids=str)
 def test_a_start_is_answered_in_time_although_its_sender_does_not_say_how_long_it_has_waited(seeds, monkeypatch):
     monkeypatch.setattr("airfare_lab.simulator.driver.replace", lambda request, **_: request)
     check_outages(seeds)

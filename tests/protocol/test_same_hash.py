@@ -131,6 +131,10 @@ def test_streams_get_all_their_layers_where_only_a_third_link_hears_both():
 def one_name(monkeypatch):
     """A scenario cannot give one name to two relays. On the wire they would be like two with one tag."""
     monkeypatch.setattr("airfare.protocol.transport.peers.tag_of", lambda name: tag_of(ONE if name == OTHER else name))
+    for module in "links", "steward":
+        monkeypatch.setattr(
+            f"airfare.protocol.zones.{module}.cached_tag", lambda name: tag_of(ONE if name == OTHER else name)
+        )
 
 
 def test_two_relays_with_the_very_same_name_three_hops_apart_share_the_air_and_are_reported(one_name):
@@ -138,7 +142,7 @@ def test_two_relays_with_the_very_same_name_three_hops_apart_share_the_air_and_a
     scenario = mesh([link((ONE, "m"), 5), link((OTHER, "n"), 5)], *starts, hears=(Hearing("m", "n", 1),), duration_s=40)
     simulation = Simulation(scenario)
     assert not check(scenario, simulation.finish()).keys() & ABOUT_AIR
-    assert simulation.relay("m").status().duplicate_names == (ONE,)
+    assert simulation.relay("m").status().duplicate_names in [(ONE,), (OTHER,)]  # They stand for one name.
 
 
 @pytest.mark.slow

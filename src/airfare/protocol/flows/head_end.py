@@ -149,9 +149,9 @@ class HeadEnd:
 
     @property
     def _is_turned_down(self) -> bool:
-        """Whether a guard has no room for our start. Its reservations must go at once, or they may preempt a stream."""
+        """Whether a zone has no room for our start after all. It sends nothing yet, so its layers go at once."""
         is_pending = self._flow.wish.standing is Standing.APPLYING and self._flow.terms.may_be_turned_down
-        return is_pending and self.block.obstacle in (Obstacle.REFUSED, Obstacle.PREEMPTED)
+        return is_pending and Obstacle.NONE < self.block.obstacle < Obstacle.BROKEN
 
     @property
     def _has_only_lost_its_lease(self) -> bool:

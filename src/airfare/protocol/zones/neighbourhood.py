@@ -60,7 +60,7 @@ class Neighbourhood:
             if self._arriving.pop(peer, None) is None:
                 self._lasting[peer] = now + DEPARTURE_S
         for peer in [each for each in self.heard if each not in was_heard]:
-            if self._departing.pop(peer, None) is None:
+            if self._departing.pop(peer, None) is None and now >= self._peers.began_at + FLEETING_S:
                 self._heard_since[peer] = now
             self._arriving[peer] = now + FLEETING_S
             if now < self._peers.began_at + FLEETING_S:
@@ -107,7 +107,7 @@ class Neighbourhood:
             if peer and (peer in self.heard or peer in self.partners):
                 if tag not in dated:
                     peer.check_if_quiet()
-                    since = max(peer.liveness.due_at, self._heard_since.get(peer, -math.inf))
+                    since = max(self._peers.silent_since(peer), self._heard_since.get(peer, -math.inf))
                     dated[tag] = 0 if peer.alive else int(max(self._peers.clock.now - since, 0))
                 digest, is_partner = self._digests.of(self._channel, tag), peer in self.partners
                 found.append(Absence(tag, digest, is_partner, dated[tag], self._sign_of(peer)))
