@@ -18,6 +18,7 @@ from airfare.protocol.transport.message import Pulse
 from airfare.protocol.transport.peers import Peers
 from airfare_lab.scenario import Control, Crash
 from airfare_lab.simulator import Simulation
+from airfare_lab.simulator.hazards import Hazards, SlowProcessor
 from tests.protocol.meshes import link, mesh, rates, start
 
 with_stewards = partial(Relay, policy=DEFAULT_POLICY)
@@ -78,7 +79,7 @@ def test_a_lease_does_not_end_while_a_newer_pulse_may_be_waiting_in_the_homes_ba
 def test_a_laggard_ends_only_the_leases_of_the_routes_through_it():
     home = Home("bcd")
     other = home.hold("bxd")
-    home.at(10, Pulse(0, (0, 0), ((1, home.lease.tags[1], round(100 * LEASE_S)),)))
+    home.at(10, Pulse(0, (0, 0), ((1, home.lease.digests[1], round(100 * LEASE_S)),)))
     assert (home.lease.has_ended, other.has_ended) == (True, False)
 
 
@@ -103,3 +104,26 @@ def test_a_link_with_twelve_routes_needs_one_heartbeat_for_all():
     simulation.watch(lambda host, output: isinstance(output, Send) and sent.append((host.name, output.to)))
     simulation.finish()
     assert 10 / BEAT_S - 2 <= sent.count(("b", ("a",))) <= 1.5 * 10 / BEAT_S
+
+
+@pytest.mark.parametrize("control", [Control(150, 20), Control(2, 1)])
+def test_a_dead_link_ends_no_lease_on_another_way_to_the_same_relay(control):
+    """The dead home `h` leaves a flow on the old route, so that `x` stays a laggard there."""
+    links = [link(ends, channel=n) for n, ends in enumerate(["ha", "ab", "bc", "bd", "aw"])]
+    links += link("cx", ((0, 40), (10, 0)), channel=8), link("dx", cost=2, channel=9)
+    events = start(0, "hx", "orphan"), start(0, "ax"), Crash(10, "h")
+    scenario = mesh(links, *events, control=control, reroute_s=2, duration_s=20)
+    seen = rates(Simulation(scenario, make_relay=with_stewards).finish(), "s")
+    assert [rate.state for rate in seen] == [State.ACTIVE, State.STALLED, State.ACTIVE]
+    assert seen[-1].t < 12 + 3
+
+
+@pytest.mark.parametrize("relay", "cd")
+@pytest.mark.parametrize("step_s", [1, 2])
+def test_a_starved_relay_stalls_no_stream_that_only_shares_the_first_hop_toward_it(relay, step_s):
+    ends = [*pairwise("abcdefghi"), *pairwise("bCDEFGHI")]
+    links = [link(each, channel=n) for n, each in enumerate(ends)]
+    scenario = mesh(links, start(0, "ai"), start(0, "aI", "bystander"), duration_s=16)
+    hazards = Hazards(processors=(SlowProcessor(relay, begin=8, event_s=1, longest_s=step_s),))
+    lines = Simulation(scenario, hazards, with_stewards).finish()
+    assert [rate.state for rate in rates(lines, "bystander")] == [State.ACTIVE]

@@ -20,7 +20,7 @@ class Lease:
     """Says until when a home may trust one route."""
 
     evidence: "Evidence"
-    tags: tuple[int, ...]  # of the route's relays
+    digests: tuple[int, ...]  # of the way from the next hop to each of the route's relays
     taken_at: float
     holders: dict[object, Alarm] = field(default_factory=dict)  # each alarm rings when `has_ended` changes
     has_ended: bool = False
@@ -28,10 +28,10 @@ class Lease:
     @property
     def ends_at(self) -> float:
         """Time in which a newer pulse may be waiting in our own backlog does not count. Only a pulse revives it."""
-        evidence, hops = self.evidence, len(self.tags)
+        evidence, hops = self.evidence, len(self.digests)
         whole_at = evidence.whole_at[hops - 1] if hops <= len(evidence.whole_at) else self.taken_at
         if laggards := evidence.laggards:
-            whole_at = min([whole_at, *[laggards[each] for each in enumerate(self.tags) if each in laggards]])
+            whole_at = min([whole_at, *[laggards[each] for each in enumerate(self.digests) if each in laggards]])
         if not self.has_ended:
             whole_at = max(whole_at, evidence.excused_at) + evidence.peers.backlog_s
         return whole_at + LEASE_S - hops * HOP_S
@@ -46,7 +46,7 @@ class Evidence:
     def __init__(self, peers: Peers, peer: Peer) -> None:
         self.peers, self.peer = peers, peer
         self.whole_at: list[float] = []  # by depth: when all routes that end there were whole, but for the laggards
-        self.laggards: dict[tuple[int, int], float] = {}  # the same for the routes through one relay, by depth and tag
+        self.laggards: dict[tuple[int, int], float] = {}  # the same for each laggard's routes, by depth and digest
         self.leases: dict[Relays, Lease] = {}
         self.longest_lease = 0  # in hops
         self.heard_at = -math.inf

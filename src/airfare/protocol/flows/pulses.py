@@ -5,15 +5,18 @@ that goes upstream, and thus every heartbeat, carries a *pulse*. It says, for ea
 the oldest evidence is that the routes which end there are whole. That renews the home's *lease* on each route, and the
 streams on a route stall when its lease ends.
 
-A next hop that has fallen silent is named as a *laggard* and left out of those figures, so that it ends only the leases
-of the routes through it. The cost is one heartbeat for each busy link, however many routes and streams cross it.
+A next hop whose evidence is old is named as a *laggard* and left out of those figures, so that it ends only the leases
+of its own routes. Its name is a digest of the way to it, because another way to the same relay may be whole. The cost
+is one heartbeat for each busy link, however many routes and streams cross it.
 """
 
 import math
 from collections import Counter
 from dataclasses import dataclass, field
-from operator import itemgetter
+from itertools import accumulate
+from operator import itemgetter, xor
 
+from airfare.model.stream import MAX_HOPS
 from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import BEAT_S, HOP_S, LEASE_S
 from airfare.protocol.encoding import tag_of
@@ -31,6 +34,7 @@ class _Reader:
 
     flows: Counter[tuple[Evidence, int, int]] = field(default_factory=Counter)  # by next hop, last depth and all hops
     onward: dict[Evidence, dict[int, int]] = field(default_factory=dict)  # by last depth: the most hops of such a flow
+    patience_s: float = math.inf  # older evidence from one next hop would endanger the leases through another
     told_at: float = -math.inf
     told_end: float = -math.inf  # of the lease that its last pulse renewed least
     lossy_until: float = -math.inf  # pulses have lately been lost further on
@@ -44,6 +48,7 @@ class _Reader:
             self.onward = {}
             for each, last, all_hops in sorted(self.flows, key=itemgetter(2)):
                 self.onward.setdefault(each, {})[last] = all_hops
+                self.patience_s = c.LAGGING_S + (MAX_HOPS - all_hops) * HOP_S if len(self.onward) > 1 else math.inf
 
 
 @dataclass(eq=False, slots=True)
@@ -66,7 +71,8 @@ class Pulses:
     def hold_lease(self, onward: Relays, holder: object, wake: Alarm) -> Lease:
         evidence = self._evidence_from(onward[0])
         if onward not in evidence.leases:
-            evidence.leases[onward] = Lease(evidence, tuple(map(tag_of, onward)), self._clock.now)
+            digests = tuple(accumulate(map(tag_of, onward[1:]), xor, initial=0))
+            evidence.leases[onward] = Lease(evidence, digests, self._clock.now)
             evidence.longest_lease = max(evidence.longest_lease, len(onward))
             evidence.review_leases()
         evidence.leases[onward].holders[holder] = wake
@@ -114,7 +120,7 @@ class Pulses:
         depths = range(max(summary.whole_at, default=-1) + 1)
         waits = tuple([_centiseconds(read_at - summary.whole_at.get(depth, read_at)) for depth in depths])
         latest = sorted(summary.laggards.items(), key=itemgetter(1))[-MAX_LAGGARDS:]  # Older ones are known as breaks.
-        laggards = tuple([(depth + 1, tag, _centiseconds(read_at - at)) for (depth, tag), at in latest])
+        laggards = tuple([(depth + 1, digest, _centiseconds(read_at - at)) for (depth, digest), at in latest])
         return Pulse(sent_ms, waits, laggards), _urgency(summary.first_end - now, is_lossy or now < reader.lossy_until)
 
     def _must_beat_now(self, reader: _Reader) -> bool:
@@ -134,8 +140,12 @@ class Pulses:
         for evidence, depths in reader.onward.items():
             times, excused_at, deepest = evidence.whole_at, evidence.excused_at, max(depths)
             known = {depth: max(times[depth], excused_at) for depth in depths if depth < len(times)}
-            laggards = {each: max(at, excused_at) for each, at in evidence.laggards.items() if each[0] <= deepest}
-            if known and self._is_lagging(evidence):
+            laggards = {
+                (depth, digest ^ evidence.peer.tag): max(at, excused_at)
+                for (depth, digest), at in evidence.laggards.items()
+                if depth <= deepest
+            }
+            if known and (now > min(known.values()) + reader.patience_s or self._is_silent(evidence)):
                 laggards[0, evidence.peer.tag], known = min(known.values()), dict.fromkeys(known, now)
             for depth, at in known.items():
                 whole_at[depth] = min(whole_at.get(depth, at), at)
@@ -146,7 +156,7 @@ class Pulses:
         summary.first_end = min([end for end in ends if end > now], default=math.inf)
         return summary
 
-    def _is_lagging(self, evidence: Evidence) -> bool:
+    def _is_silent(self, evidence: Evidence) -> bool:
         is_excused = (self._peers.pace.is_starved or self._peers.pace.runs_late) and evidence.peer.alive
         return self._clock.now > evidence.heard_at + c.LAGGING_S and not is_excused
 
