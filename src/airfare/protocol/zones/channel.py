@@ -291,7 +291,7 @@ class Channel:
                 if role or zone.reach_left > 0
                 else ()
             )
-        if self._transit.peers.is_in_crowded_air:  # A search then leaves the channel only by links.
+        if self._transit.peers.pace.is_in_crowded_air:  # A search then leaves the channel only by links.
             audience = [peer for peer in audience if peer.link or self.number in peer.channels or peer in zone.heard]
         zone.announce(audience, self._host.routes.address, role, search_hops, self._may_revise)
 

@@ -232,7 +232,7 @@ class Membership:
 
     def _excused_until(self, mailbox: RemoteMailbox) -> float:
         """Among relays that are short of processor time or of airtime, another election would only make more work."""
-        is_short = self._peers.pace.gap_s or self._peers.is_in_crowded_air
+        is_short = self._peers.pace.gap_s or self._peers.pace.is_in_crowded_air
         return mailbox.heard_at + c.STARVED_PATIENCE_S if is_short else -math.inf
 
     def _keep_alive(self) -> None:

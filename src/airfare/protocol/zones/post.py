@@ -81,7 +81,7 @@ class Post:
     def _flood(self, letter: Letter, except_to: Peer | None) -> None:
         """Floods are limited, because crowded air and busy processors cause the losses that set them off."""
         now = self._clock.now
-        would_do_harm = self._peers.pace.gap_s or self._peers.is_in_crowded_air
+        would_do_harm = self._peers.pace.gap_s or self._peers.pace.is_in_crowded_air
         if letter.hops_left and now >= self._may_flood_at and not would_do_harm:
             self._may_flood_at = max(self._may_flood_at, now - c.FLOOD_BURST * c.FLOOD_GAP_S) + c.FLOOD_GAP_S
             others = [peer for peer in self._peers if peer.reachable and peer is not except_to]

@@ -298,7 +298,9 @@ class Roll:
     @property
     def _patience_s(self) -> float:
         """In crowded air an answer is often late, and a search for its sender would make others later still."""
-        return c.CALL_PATIENCE_S + max(self._excuse_s, c.CROWDED_PATIENCE_S if self._peers.is_in_crowded_air else 0)
+        return c.CALL_PATIENCE_S + max(
+            self._excuse_s, c.CROWDED_PATIENCE_S if self._peers.pace.is_in_crowded_air else 0
+        )
 
     @property
     def _joining_s(self) -> float:

@@ -104,7 +104,7 @@ class Zones:
             neighbourhood.survey = survey
             neighbourhood.update(heard[number], partners[number])
         is_crowded = any(channel.neighbourhood.is_crowded for channel in self._channels.values())
-        self._peers.is_in_crowded_air = survey.proves_life and is_crowded
+        self._peers.pace.is_in_crowded_air = survey.proves_life and is_crowded
         if self.debts.memory is not Memory.WHOLE:
             self._review_debts()
 
