@@ -1,10 +1,14 @@
 """Relays of two versions on one real channel, where each overhears the multicasts that are meant for others."""
 
 import os
+import socket
 from contextlib import ExitStack, closing
 
 import pytest
 
+from airfare.protocol.transport.datagram import format_of
+from airfare.radio.frames import FrameKind
+from airfare.radio.linux.wire import EVERYONE
 from airfare_lab.harness.namespace import Namespace
 from tests.daemon.rooftops import Rooftop, wait_for
 from tests.radio.linux.namespaces import require
@@ -19,6 +23,20 @@ kind = "linux"
 observe_only = true
 interfaces = [{{name = "wlan0", channel = 36, mbps = 20, learn = false}}]
 """
+
+
+def repeat_to_everyone(sender, receiver, count):
+    """Multicasts copies of the next datagrams in the newer format that reach the receiver, as most are unicast."""
+    with receiver.entered():
+        tap = socket.socket(socket.AF_INET6, socket.SOCK_RAW, socket.IPPROTO_UDP)
+    with tap, sender.entered(), socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as repeater:
+        tap.settimeout(10)
+        group, interface = socket.inet_ntop(socket.AF_INET6, EVERYONE), socket.if_nametoindex("wlan0")
+        for _ in range(count):
+            udp = tap.recv(2048)
+            port, frame = int.from_bytes(udp[2:4]), udp[8:]
+            if frame[0] == FrameKind.CONTROL and format_of(frame[1:]) == NEXT_FORMAT:
+                repeater.sendto(frame, (group, port, 0, interface))
 
 
 @pytest.mark.realtime
@@ -51,6 +69,7 @@ def test_an_old_relay_ignores_a_newer_format_that_it_overhears_and_shares_the_ch
         wait_for(lambda: call("a", "GET", "/v1/status")["formats"] == expected, 60)
         start("a", "b")
         start("b", "c")
+        repeat_to_everyone(hosts["a"], hosts["b"], count=80)
         wait_for(lambda: call("old", "GET", "/v1/status")["dropped"].get("incompatible", 0) > 10, 60)
         assert call("old", "GET", "/v1/status")["unreadable"] == []
 
