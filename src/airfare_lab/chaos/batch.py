@@ -28,7 +28,7 @@ from airfare_lab.chaos.story import story
 from airfare_lab.chaos.timetable import LAST_WORD_S
 from airfare_lab.chaos.trial import Climate, Trial, draw_trial, save_trial
 from airfare_lab.chaos.watched import WatchedRelay
-from airfare_lab.policies import POLICIES
+from airfare_lab.policies import policy_named
 from airfare_lab.record import Line, write
 from airfare_lab.scenario import Scenario, check, save
 from airfare_lab.simulator import Simulation
@@ -86,7 +86,7 @@ def stage(seed: int, policy: str = "airfare") -> Simulation:
 
 
 def _simulation(trial: Trial) -> Simulation:
-    simulation = Simulation(trial.scenario, trial.hazards, partial(WatchedRelay, policy=POLICIES[trial.policy]()))
+    simulation = Simulation(trial.scenario, trial.hazards, partial(WatchedRelay, policy=policy_named(trial.policy)))
     for host in simulation.hosts.values():
         host.log_prices()
         host.hides_new_scripts = trial.scenario.seed in zones.SEEDS  # The older seeds keep the runs that they had.

@@ -50,11 +50,10 @@ def test_faults_hit_the_steward_its_successor_and_the_way_to_them_and_nobody_els
     assert not victims & {"b", "f", "ab"}
 
 
-@pytest.mark.skipif(not HAS_STEWARDS, reason="the old core has no stewards")
-def test_the_relays_of_a_chaos_run_name_stewards_for_it_to_aim_at():
+def test_the_relays_of_a_chaos_run_name_stewards_exactly_if_that_core_is_selected():
     simulation = stage(zones.SEEDS[0])
     simulation.finish()
-    assert any(host.relay.status().stewards for host in simulation.hosts.values() if host.relay)
+    assert any(host.relay.status().stewards for host in simulation.hosts.values() if host.relay) == HAS_STEWARDS
 
 
 def test_the_meshes_include_wide_flat_ones_and_ones_with_relays_that_no_stream_can_cross():
