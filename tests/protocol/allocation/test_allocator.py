@@ -113,6 +113,14 @@ def test_an_overload_that_seems_to_end_before_all_news_has_come_gets_no_second_g
     assert path.reserved < 4
 
 
+def test_a_layer_stays_when_the_highest_reading_of_a_wobble_has_become_old():
+    bench, (path,) = running(4300, 1)
+    for n in range(40):
+        bench.link("ab", 4260 + n % 2)
+        bench.run(1)
+        assert path.sending == 4
+
+
 def test_a_margin_lapses_with_its_overload():
     bench, (path,) = running(4250, 1)
     for kbps in 3800, 3000, 2400, 2200:

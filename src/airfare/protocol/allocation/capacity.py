@@ -11,11 +11,12 @@ from airfare.protocol.allocation.constants import FADE_CLIP, FADE_MEMORY_S, FADI
 class Readings:
     """The changes of one link's capacity, each with the time at which it happened."""
 
-    __slots__ = ("_changes", "_squares", "calm_since")
+    __slots__ = ("_changes", "_firm", "_squares", "calm_since")
 
     def __init__(self) -> None:
         self._changes: deque[tuple[float, float]] = deque()
         self._squares = 0.0  # the decaying sum of the squared steps of ln(capacity), as of the last change
+        self._firm = 0.0  # for its present wobble, once that has been asked for
         self.calm_since = -math.inf  # since when it has only wobbled
 
     def add(self, at: float, kbps: float, is_learned: bool = False) -> None:
@@ -29,7 +30,8 @@ class Readings:
         for earlier_at, earlier in reversed(changes):
             low, high = min(low, earlier), max(high, earlier)
             if high > WOBBLE * low * (1 + 1e-9):
-                self.calm_since = since
+                if since != self.calm_since:
+                    self.calm_since, self._firm = since, 0
                 break
             since = earlier_at
         changes.append((at, kbps))
@@ -50,9 +52,13 @@ class Readings:
                 return
 
     def firm(self, now: float) -> float:
-        """Returns a capacity that its present wobble cannot go below."""
+        """Returns a capacity that its present wobble cannot go below. It stands, so that layers need not change."""
         seen = list(self.since(max(self.calm_since, now - HISTORY_S)))
-        return min(max(seen) / WOBBLE, seen[0]) if len(seen) > 1 else seen[0]
+        if len(seen) == 1:
+            return seen[0]
+        if not max(seen) / WOBBLE**2 <= self._firm <= seen[0]:
+            self._firm = min(max(seen) / WOBBLE, seen[0])
+        return self._firm
 
     def slide(self, start: float) -> float:
         """Returns the share of its capacity that a slide has taken since that time, or 0 if it is not sliding.
