@@ -5,7 +5,7 @@ from airfare.protocol.constants import REACTION_S
 # Groups
 MAX_GROUPS = 512  # listed in one zone. Their number can grow exponentially with the links
 MAX_BRANCHES = 2048  # in one search for the heaviest group of a link that has too many to list
-MAX_REPORTED_GROUPS = 3  # in a link's status
+MAX_REPORTED_GROUPS = 12  # in a link's status
 MAX_LENDING_GROUPS = 6  # reported to a borrowing stream's home. Each adds about 10 bytes to a ruling
 SPARE_STEP, SHARED_STEP = 2, 10  # their airtime is reported in these steps of percent, to save rulings
 

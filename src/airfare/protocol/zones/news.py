@@ -1,11 +1,14 @@
 """What a steward tells guards: that it has settled their falls of capacity, and the loads and prices of their links."""
 
 import math
+from itertools import accumulate, takewhile
 from typing import NamedTuple
 
+from airfare.model.stream import GroupStatus
 from airfare.protocol.allocation.allocator import Allocator
 from airfare.protocol.allocation.facts import LinkLoad
 from airfare.protocol.clock import Alarm, Clock
+from airfare.protocol.encoding import encode
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.zones import constants as c
 from airfare.protocol.zones.links import BusyLink, Links
@@ -62,7 +65,7 @@ class News:
                 if not (told or load.price):
                     continue
                 load = LinkLoad((), 0, 0, load.price)
-            groups = load.groups[: c.MAX_NEWS_GROUPS] if guard.delay_s else load.groups
+            groups = _those_that_fit(load.groups) if guard.delay_s else load.groups
             news = LinkNews(reading.slot, reading.to, groups, load.base_load, load.applying_load, load.price)
             if not told or told.guard is not guard or _differs_much(told.news, news):
                 told = self._tell(guard, news)
@@ -77,6 +80,11 @@ class News:
     def _tell(self, guard: Member, news: LinkNews) -> _Told:
         guard.mailbox.put(news, Urgency.SOON)
         return _Told(guard, news, self._clock.now)
+
+
+def _those_that_fit(groups: tuple[GroupStatus, ...]) -> tuple[GroupStatus, ...]:
+    sizes = accumulate(len(encode(group)) for group in groups)
+    return groups[: len(list(takewhile(lambda size: size <= c.NEWS_GROUPS_BYTES, sizes)))]
 
 
 def _differs_much(old: LinkNews, new: LinkNews) -> bool:
