@@ -10,7 +10,7 @@ from msgspec import Struct, convert, to_builtins
 from msgspec.structs import fields, replace
 
 from airfare.protocol.constants import PROBE_S, SAVE_PERIOD_S
-from airfare_lab.chaos import meshes, trunks, workload, zones
+from airfare_lab.chaos import meshes, rivals, trunks, workload, zones
 from airfare_lab.chaos.cues import Cued
 from airfare_lab.chaos.timetable import Timetable, draw_timetable
 from airfare_lab.files import read_bytes, write_bytes
@@ -145,7 +145,11 @@ def draw_trial(seed: int) -> Trial:
     (climate,) = rng.choices(list(odds), list(odds.values()))
     timetable = draw_timetable(rng)
     crowded = rng.random() < 0.04  # with so many streams that a table takes several datagrams
-    if seed in zones.SEEDS:
+    starts, losses = None, None
+    if seed in zones.SEEDS and Random(f"{seed}/rivals").random() < rivals.SHARE:
+        (shape, graph, links, hears, bystanders), starts, losses = rivals.draw_rivals(rng, timetable)
+        climate = Climate.ONE_WAY
+    elif seed in zones.SEEDS:
         shape, graph, links, hears, bystanders = zones.draw_mesh(rng, timetable)
     else:
         (shape, graph), bystanders = meshes.draw_mesh(rng, crowded), ()
@@ -162,9 +166,10 @@ def draw_trial(seed: int) -> Trial:
         links=links,
         hears=hears,
         ladders=ladders,
-        events=tuple(workload.draw_requests(rng, ends, ladders, timetable, crowded)),
+        events=tuple(starts or workload.draw_requests(rng, ends, ladders, timetable, crowded)),
     )
     hazards = replace(_draw_hazards(rng, climate, scenario, timetable), habits=_draw_habits(seed))
+    hazards = replace(hazards, losses=losses or hazards.losses)
     return Trial(climate, timetable, scenario, hazards, bystanders=bystanders)
 
 
