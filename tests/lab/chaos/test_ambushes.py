@@ -85,3 +85,11 @@ def test_a_run_that_is_saved_to_a_file_replays_with_the_same_grants(climate, tmp
     again = replay(load_trial(tmp_path / "trial.json"))
     first, second = ([line for line in each.lines if isinstance(line, record.Rate)] for each in (outcome, again))
     assert first and first == second
+
+
+@pytest.mark.slow
+@pytest.mark.skipif(not HAS_STEWARDS, reason="the old core calls no roll")
+def test_a_steward_that_skips_its_roll_call_is_found_to_squeeze_a_start_in(monkeypatch):
+    monkeypatch.setattr("airfare.protocol.zones.roll.Roll.clearance", lambda roll, ends, wanted: wanted)
+    deaf = (seed for seed in zones.SEEDS[:300] if "deaf rivals" in draw_trial(seed).scenario.name)
+    assert any("squeezed" in run(seed).broken for seed in deaf)
