@@ -254,3 +254,13 @@ def test_a_path_that_waits_in_another_zone_is_told_that_this_one_does_not_block_
     path = bench.start("ab", obstacle_elsewhere=Obstacle.QUEUED)
     bench.run(5)
     assert [(each, ruling.obstacle) for _, each, ruling in bench.log] == [(path, Obstacle.NONE)]
+
+
+def test_an_empty_seat_on_a_link_of_unknown_capacity_keeps_out_a_start_but_no_admitted_stream():
+    bench = Bench()
+    bench.link("ab", 50_000)
+    bench.link("bc", 0)
+    bench.start("bc", standing=Standing.UNCERTAIN, takes_rulings=False)
+    resuming, starting = bench.start("ab", standing=Standing.NEW), bench.start("ab")
+    bench.run(5)
+    assert (resuming.sending, starting.sending) == (4, 0)

@@ -84,6 +84,8 @@ class Link:
         self.air = Sums._make([kbps * cost for kbps in self.sums])
         if (owed_kbps := self.facts.owed_kbps - (self.sums.admitted if cost else 0)) > 0:
             self.air = self.air._replace(seats=self.air.seats + owed_kbps * cost if cost else 1)
+        elif not cost and self.facts.is_up and self.sums.seats:  # Seats of an unknown size keep out only starts.
+            self.air = self.air._replace(seats=1)
         if not self.cost:
             self.air = self.air._replace(kept=0, planned=0, wanted=0, hoped=0, asked=0, admitted=0, certain=0)
 
@@ -113,9 +115,7 @@ class Group:
 
     def weigh(self) -> None:
         self.load = Sums._make(map(sum, zip(*[link.air for link in self.links], strict=True)))
-        self.is_known = all(
-            link.kbps or not (link.facts.is_up and (link.sums.held or link.sums.seats)) for link in self.links
-        )
+        self.is_known = all(link.kbps or not (link.facts.is_up and link.sums.held) for link in self.links)
 
     def has_another_planner(self) -> bool:
         """A link with only starts has no say, or a start that is refused would make the group change hands twice."""
