@@ -257,7 +257,7 @@ class Roll:
             else:
                 self._alarm.by(self._expected.setdefault(tag, self._clock.now) + self._joining_s)
                 return Clearance.NOTHING
-        partners = self._covering(tag)
+        partners = self.covering(tag)
         by_partners = min(
             (self._clearance_by_answer(each, since, wanted) for each in partners), default=Clearance.NOTHING
         )
@@ -269,7 +269,7 @@ class Roll:
         self.call(member)
         return Clearance.LAYERS if member.vouched_at >= since else Clearance.NOTHING
 
-    def _covering(self, tag: int) -> list[Member]:
+    def covering(self, tag: int) -> list[Member]:
         """Returns all the partners of a missing relay, if they are all present. Between them they claim its flows."""
         reports = {member: absence for member, absence in self._absences.get(tag, {}).items() if member.is_present}
         partners = [member for member, absence in reports.items() if absence.is_partner and member.answer.is_member]

@@ -27,6 +27,7 @@ class UnheardRivals:
     def review(self) -> None:
         roll = self._roll
         unheard = [tag for tag in roll.sought if tag not in roll.members and roll.sign_of(tag) is SignOfLife.PRESENT]
+        unheard = [tag for tag in unheard if not roll.covering(tag)]
         if self._path and self._relay not in unheard:
             self._allocator.remove_path(self._path)
             self._allocator.remove_link(*self._path.links)
