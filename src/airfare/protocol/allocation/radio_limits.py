@@ -7,8 +7,8 @@ they do not count against it. Neither limit takes a base layer.
 from collections.abc import Iterable, Mapping
 
 from airfare.model.ladder import MAX_LAYERS
-from airfare.model.stream import TOKEN_KBPS
 from airfare.protocol.allocation.books import Group, Link, Path, paths_in
+from airfare.protocol.allocation.households import is_a_gates
 
 
 def is_over_ceiling(group: Group) -> bool:
@@ -26,7 +26,7 @@ def radio_limits(braking: Iterable[Link], over_ceiling: Iterable[Group]) -> dict
         limits |= layers
     for group in over_ceiling:
         costs = {link: _ceiling_cost(link) for link in group.links}
-        apps = [path for path in paths_in([group]) if path.ceiling and not _is_a_gates(path)]
+        apps = [path for path in paths_in([group]) if path.ceiling and not is_a_gates(path)]
         shares = {path: share for path in apps if (share := sum([costs.get(link, 0) for link in path.route.links]))}
         most = {path: limits.get(path, path.curve.top) for path in shares}
         asked = {path: max(min(path.facts.want, path.facts.allowed_elsewhere, most[path]), 1) for path in shares}
@@ -56,7 +56,3 @@ def _shed(layers: dict[Path, int], shares: Mapping[Path, float], room: float) ->
 
 def _ceiling_cost(link: Link) -> float:
     return 1 / link.facts.ceiling_kbps if link.facts.ceiling_kbps and link.cost else link.cost
-
-
-def _is_a_gates(path: Path) -> bool:
-    return path.facts.terms.borrows and path.curve.kbps[1] <= TOKEN_KBPS

@@ -16,6 +16,7 @@ from airfare.protocol.allocation import constants as c
 from airfare.protocol.allocation import prices
 from airfare.protocol.allocation.books import Group, Path, Room, paths_in
 from airfare.protocol.allocation.draft import Draft
+from airfare.protocol.allocation.households import level_households
 from airfare.protocol.allocation.overloads import Orders
 from airfare.protocol.allocation.policy import Policy
 from airfare.protocol.allocation.still_air import StillAir
@@ -169,6 +170,7 @@ class Sharing:
             if draft.paths and is_rested:
                 self._shared_at = now
                 self._share_out(draft)
+                level_households(draft)
                 draft.cut_to_fit(delays)  # No policy can keep a base layer waiting, or a group overloaded.
             self._adopt(draft)
             if len(self._shortlist) > 4 * c.SHORTLIST:

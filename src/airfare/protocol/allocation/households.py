@@ -1,0 +1,33 @@
+"""Gives equal grants to a gate's households that have the same route and the same curve.
+
+The best whole layers often differ between such streams, since that leaves less airtime unreserved. But a gate's streams
+borrow whatever is unreserved, in equal shares, so unequal grants gain nothing and only make the shares unfair.
+"""
+
+from bisect import bisect
+from collections import defaultdict
+from statistics import fmean
+
+from airfare.model.stream import TOKEN_KBPS
+from airfare.protocol.allocation.books import Path
+from airfare.protocol.allocation.draft import Draft
+
+
+def is_a_gates(path: Path) -> bool:
+    return path.facts.terms.borrows and path.curve.kbps[1] <= TOKEN_KBPS
+
+
+def level_households(draft: Draft) -> None:
+    """Rounds the mean rate of equal households down to a layer, unless that would leave them all a token grant."""
+    equals: defaultdict[object, list[Path]] = defaultdict(list)
+    for path in filter(is_a_gates, draft.paths):
+        equals[path.facts.terms.home, path.route, path.curve].append(path)
+    for paths in equals.values():
+        highest = max([path.target for path in paths])
+        behind = [path for path in paths if path.target < min(highest, path.ceiling) and draft.may_rise(path)]
+        if not behind:
+            continue
+        sharing = behind + [path for path in paths if path.target == highest]
+        level = bisect(paths[0].facts.terms.rates, fmean([path.curve.kbps[path.target] for path in sharing]))
+        for path in sharing if level > 1 else ():
+            draft.move(path, level)
