@@ -264,3 +264,13 @@ def test_an_empty_seat_on_a_link_of_unknown_capacity_keeps_out_a_start_but_no_ad
     resuming, starting = bench.start("ab", standing=Standing.NEW), bench.start("ab")
     bench.run(5)
     assert (resuming.sending, starting.sending) == (4, 0)
+
+
+def test_a_link_that_one_path_leaves_as_another_ends_and_a_third_begins_is_not_overbooked():
+    bench, (leaving, ending) = running(2500, 2, ladder=FLAT)
+    bench.change(leaving, links=(bench.link("xy", 2500),))
+    bench.stop(ending)
+    for _ in range(3):
+        bench.start("ab", FLAT)
+    bench.run(5)
+    assert bench.load("ab") == 0.8

@@ -60,6 +60,7 @@ class Link:
         "paths",
         "readings",
         "stirred_at",
+        "streams",
         "sums",
     )
 
@@ -72,6 +73,7 @@ class Link:
         self.groups: list[Group] = []
         self.paths: dict[Path, None] = {}  # Dictionaries serve as sets, because their order is the same in every run.
         self.sums = self.air = NOTHING
+        self.streams = 0  # those in `sums`. A path that has left stays in them until its stream is counted again
         self.changed_at = math.inf  # the earliest change for the worse that no plan has seen
         self.stirred_at = -math.inf  # when an admitted stream last came or went
         self._certain = 0.0
@@ -287,7 +289,8 @@ class Stream:
         self.counted, links = new, old | new
         for link in links:
             change = map(sub, new.get(link, NOTHING), old.get(link, NOTHING))
-            link.sums = Sums._make(map(add, link.sums, change)) if link.paths else NOTHING
+            link.streams += (link in new) - (link in old)
+            link.sums = Sums._make(map(add, link.sums, change)) if link.streams else NOTHING
         return links
 
     def _merge(self) -> dict[Link, Sums]:

@@ -37,8 +37,8 @@ class Reports:
         if not link.groups:
             return NO_LOAD
         fullest = sorted(link.groups, key=lambda group: -group.load.kept)[:MAX_REPORTED_GROUPS]
-        seats = max([group.load.seats for group in link.groups])
-        applying = max([group.load.seats + group.load.applying for group in link.groups]) - seats
+        seats = max([0, *[group.load.seats for group in link.groups]])  # Rounding can take a sum below zero.
+        applying = max([seats, *[group.load.seats + group.load.applying for group in link.groups]]) - seats
         return LinkLoad(tuple(map(self._status, fullest)), seats, applying, sum([each.price for each in link.groups]))
 
     def cause(self, path: Path) -> Cause | None:
