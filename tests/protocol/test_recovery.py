@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from airfare.model import stream
 from airfare.model.stream import Result, State, Stream, Why
-from airfare.protocol.constants import REFUSAL_STANDS_S
 from airfare.protocol.ports import Answer
 from airfare_lab import record
 from airfare_lab.audit import check
@@ -109,6 +108,7 @@ def test_a_start_that_is_evicted_before_it_is_saved_is_not_kept_waiting():
 
 
 def test_a_retry_that_arrives_just_after_the_refusal_is_refused_too_but_a_new_start_is_not():
+    refusal_s = replies(Simulation(mesh([link("ab", 0.4)], start(2, "ab"), duration_s=5)).finish())[0].t - 2
     simulation = Simulation(mesh([link("ab", ((0, 0.4), (3, 40)))]))
     results = []
 
@@ -117,7 +117,7 @@ def test_a_retry_that_arrives_just_after_the_refusal_is_refused_too_but_a_new_st
         request = stream.Start(Stream("s", "b", LADDERS["flat"], asked_at))
         simulation.hosts["a"].ask(request, lambda reply: results.append(reply.result))
 
-    ask(2.9 - REFUSAL_STANDS_S, asked_at=1)
+    ask(2.9 - refusal_s, asked_at=1)
     ask(3.1, asked_at=1)
     ask(3.2, asked_at=2)
     simulation.run_until(9)

@@ -89,7 +89,7 @@ def test_a_start_outlasts_replicas_that_stay_away(disk):
     simulation = play(star("xyzd", start(14, "hx", "late"), duration_s=300))
 
     def kill_the_others(host, output):
-        if saves(output, "late") and simulation.now < 16 and simulation.hosts["z"].running:
+        if saves(output, "late") and simulation.grant("late") is None and simulation.hosts["z"].running:
             simulation.add(*crash(simulation.now, "zd"))
 
     simulation.watch(kill_the_others)
