@@ -587,7 +587,13 @@ def pause_while_a_saved_start_is_being_removed(simulation, request):
 
 
 def losing_its_room_while_it_is_saved():
-    return running(links=[link("ab", channel=2), link("bc", ((0, 40), (5.95, 0.1)))])
+    """The fade is the latest for which the start is still refused."""
+
+    def fading(at):
+        return running(links=[link("ab", channel=2), link("bc", ((0, 40), (at, 0.1)))])
+
+    moments = (6.25 - n / 10 for n in range(8))
+    return fading(next(at for at in moments if insist(fading(at), Start(NEWS)).result is Result.REFUSED))
 
 
 def test_a_refusal_keeps_its_cause_across_a_pause_of_the_home():

@@ -15,7 +15,14 @@ from functools import cache
 
 from airfare.protocol.allocation.books import NOTHING, Group, Link, Path, Route, paths_in
 from airfare.protocol.allocation.commit import by_group
-from airfare.protocol.allocation.constants import ADMIT_LIMIT, QUEUE_S, REFUSE_LIMIT, RESUME_LIMIT, STAYS_REFUSED_S
+from airfare.protocol.allocation.constants import (
+    ADMIT_LIMIT,
+    QUEUE_S,
+    REFUSE_LIMIT,
+    RESUME_LIMIT,
+    STAYS_REFUSED_S,
+    UNCLEARED_S,
+)
 from airfare.protocol.allocation.facts import Clearance, LinkFacts
 from airfare.protocol.constants import MAX_LOAD, SEAT_S
 from airfare.protocol.wire import Obstacle, Standing
@@ -78,7 +85,7 @@ class Queue:
         if is_uncleared and not (is_plain and all(self._is_current(link.facts) for link in path.route.links)):
             # The books may be out of date, so they are no reason to refuse it.
             path.uncleared_since = min(path.uncleared_since, now)
-            is_overdue = now >= path.uncleared_since + QUEUE_S
+            is_overdue = now >= path.uncleared_since + UNCLEARED_S
             if obstacle and not is_overdue:
                 return max(min(obstacle, path.obstacle), Obstacle.QUEUED), group
             return Obstacle.QUEUED if is_overdue else Obstacle.NONE, group

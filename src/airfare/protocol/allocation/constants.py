@@ -17,6 +17,7 @@ ROOMY_LIMIT = 0.85  # up to this load a preempted stream resumes at once, and a 
 HOLD_DOWN_S = 3.0  # from its second preemption on, a stream resumes only if it has fitted for this long
 DISPLACE_S = 0.6  # past the travel of a stop, a stream that resumes waits this long before it displaces another
 SCOUT_S = 0.4  # past a round trip to its home, a start in still air waits this long before layers are cut for it
+UNCLEARED_S = 6.0  # a start that has waited this long for a roll call gives up what other zones have reserved for it
 QUEUE_S = 2.5  # about one start's time. A start that has waited longer gives up its airtime
 STAYS_REFUSED_S = 2.7  # and stays refused this long. The promise allows 6 s, less the travel of a stop and a refusal
 
