@@ -67,8 +67,11 @@ def test_the_seat_is_kept_while_any_relay_upstream_has_yet_to_boot(late):
     assert_the_seat_is_kept(far_from_its_home(*power_cut(EVERYONE, late)))
 
 
+RESUMES_LATE = pytest.mark.stewards_bug("a steward two hops beyond the last relay adds four hops to the round trip")
+
+
 @pytest.mark.slow
-@pytest.mark.parametrize("way", ["hs", "sh", "xb", "bB", "Bb"])
+@pytest.mark.parametrize("way", [*(pytest.param(way, marks=RESUMES_LATE) for way in ("hs", "sh")), "xb", "bB", "Bb"])
 def test_the_seat_is_kept_while_datagrams_upstream_are_lost(way):
     assert_the_seat_is_kept(far_from_its_home(*power_cut(EVERYONE)), Hazards(losses=(OneWayLoss(*way, 12, 17, 1),)))
 

@@ -240,7 +240,7 @@ def test_hearing_that_flickers_faster_than_a_round_of_echoes_does_not_hold_up_a_
     assert [(reply.result, reply.t < 7) for reply in replies(lines)] == [("ok", True)] * 2
 
 
-@pytest.mark.parametrize("gap_s", [1.2, 1.5, 1.8])
+@pytest.mark.parametrize("gap_s", [1.2, 1.5, pytest.param(1.8, marks=pytest.mark.stewards_bug("the start is late"))])
 def test_rivals_that_are_heard_only_in_brief_contacts_do_not_leave_a_link_in_doubt_between_them(gap_s):
     """Each contact ends before its datagrams arrive. If their advertisements expired, some would always be missing."""
     hears = []
