@@ -53,6 +53,8 @@ class WatchedRelay(Relay):
         self.crossings()
         msgspec.json.encode(self.unrecovered())
         sessions = self.sessions(partial=self.ready) or []
-        msgspec.json.encode([self.status(), sessions, self.is_behind, self.is_starved, self.price_total])
+        status = self.status()
+        assert "malformed" not in status.dropped, f"{self.name} cannot read what a neighbour wrote"
+        msgspec.json.encode([status, sessions, self.is_behind, self.is_starved, self.price_total])
         for name in [*(session.stream.name for session in sessions), *self.in_doubt]:
             msgspec.json.encode([self.session(name), self.stream(name), self.suspected_since(name)])
