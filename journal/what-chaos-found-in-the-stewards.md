@@ -38,6 +38,22 @@ replay the same faults on later code. Each cause but the sixth has a small test 
    leave the dead zone one after another, and each new era needs another roll call. Two changes were both needed to get
    under 5 s: a relay that only receives keeps its stamps when it changes stewards, and a new era replaces the calls that
    are under way. Leaving at once a zone that had never answered was tried too, and was not needed.
+8. **A link's sums went below zero** (..5077, ..6021, 34032). They were set to zero when the last path left the link,
+   to shed rounding errors. A stream that had left but had yet to be counted again was then subtracted. This was a fault
+   of safety: a test loads a link to 120% with base layers. Chaos showed it only as starts that waited, because the
+   negative load made a letter unreadable, and its hop sent that letter again for ever, with the later ones in the same
+   datagram. The sums are now zeroed when no stream is counted in them, and chaos fails on any unreadable datagram.
+9. **Empty seats of an unknown size kept admitted streams from resuming** (..661). Now they keep out only starts.
+10. **An unheard rival was counted twice** as a silence ended: once by its stand-in, and once by its partner's claims.
+    Now a rival whose partners have all answered has no stand-in. No test had needed the stand-in. Without it, a fade
+    after the loss of a steward that served both sides overloads a group, and that is now a test.
+
+## A planted bug
+
+A steward that skips its roll call passed 52 runs. Rivals join a zone unasked within a hop or two, so the roll matters
+only while their datagrams are lost, and chaos lost datagrams only on links. A tenth of the runs that aim at stewards now
+have two rival zones that cannot hear each other's datagrams while starts arrive. The planted bug squeezes a start in in
+4 of the first 12 of those, and the real code in none of 57.
 
 ## What is left
 
@@ -45,6 +61,8 @@ replay the same faults on later code. Each cause but the sixth has a small test 
   silence. That one then admitted all its own starts ahead of the other's earlier ones, because a start that waits for
   a roll call elsewhere gives up its place. Newcomers are now left out, but the race is still there. It overloads nothing.
 - After several faults at once, eras and roll calls follow each other, and a stream can resume a few seconds late.
-- Chaos does not catch a steward that skips its roll call. The likely reason is that rivals join a zone unasked within
-  a hop or two, so the roll matters only while datagrams are lost, and the judge excuses overloads then. It passed 52 runs.
-  `tests/protocol/zones/test_races.py` does catch it.
+- A guard doubts its steward only after a round trip to it. If a steward three or four slow hops away is lost during a
+  fade, a cut of a rival link or a preemption comes too late: by up to 0.9 s so far (..6114, ..8083). A shorter reach on
+  slow hops might mend that, and was not tried.
+- A steward that has lost a guest can preempt on the guest's last reading (32200).
+- One unreadable letter still blocks its hop's mail.

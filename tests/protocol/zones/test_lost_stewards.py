@@ -21,12 +21,12 @@ def simulate(links, *events):
     return Simulation(mesh(links, *events, duration_s=LOST_AT + 10), make_relay=make_relay)
 
 
-def village(fault, *events, ab=20, cd=20, ladders=("news", "news"), priorities=(0, 0)):
-    links = [SECOND_RADIO, "sa", "ha", link("ab", ab), "bc", link("cd", cd)]
+def village(fault, *events, ab=20, cd=20, ladders=("news", "news"), priorities=(0, 0), spur="sa"):
+    links = [SECOND_RADIO, *chain(spur), "ha", link("ab", ab), "bc", link("cd", cd)]
     starts = map(start, (0, 1), ("hb", "cd"), ("hb", "cd"), ladders, priorities)
     simulation = simulate(links, *starts, fault(LOST_AT, "s"), *events)
     simulation.run_until(LOST_AT - 1)
-    assert {steward_of(simulation, relay) for relay in "habcd"} == {"s"}
+    assert {steward_of(simulation, relay) for relay in ("habcd" if spur == "sa" else "abc")} == {"s"}
     return simulation
 
 
@@ -107,3 +107,10 @@ def test_a_fade_on_a_long_path_of_a_flat_mesh_is_cut_within_2_s_as_its_steward_i
     assert kbps_at(simulation, LOST_AT - 0.1, ["ag"]) == [4000]
     assert steward_of(simulation, faded[0]) == "D"
     assert kbps_at(simulation, LOST_AT + 2, ["ag"]) in ([500], [1000])
+
+
+@pytest.mark.xfail(strict=True, reason="the guard doubts a far steward only after a round trip to it")
+def test_a_deep_fade_as_a_steward_four_hops_away_dies_preempts_the_rival_within_2_s():
+    fading = (0, 20), (LOST_AT, 0.8)
+    simulation = village(Crash, ab=fading, cd=1, ladders=("flat", "flat"), priorities=(1, 0), spur="stub")
+    assert kbps_at(simulation, LOST_AT + 2) == [500, 0]
