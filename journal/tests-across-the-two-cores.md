@@ -34,3 +34,10 @@ Spacing the plans out cannot pass the test, since one silence of a second alread
 The wait is shortened only if it alone would take the call past 10 s.
 
 The ledger's checker leaves one replica of five dead after a power cut, where it left two. That is the price of committing on two replicas, but the gain had no check. Each story now also kills all but two replicas of a running home.
+
+## Chaos ran only one core
+
+One saved scenario gave the same late answer, to the millisecond, on both cores. Chaos was taking its policy from the stewards' table, and so never ran the old core. A test now checks which core it runs.
+
+With that mended, two open scenarios on rings passed on the old core: a burst and a backlog. They must now pass. No change was aimed at them, so they have probably tipped with the timing, and late starts in a backlog remain a known issue.
+The stewards answer one start of that backlog after 10.1 s.
