@@ -14,8 +14,8 @@ from airfare.client import Client, Sender
 from airfare.model.stream import Borrowing, Match, Stream
 from airfare_lab.packets.rooftop import API
 from tests.gate.test_fail_open import FREED_S, UNSHAPED_KBPS, share_a_channel
-from tests.radio.linux.roofs import LADDER, TOP, at_the_top, start, stream
-from tests.radio.linux.traffic import Download
+from tests.radio.linux.roofs import LADDER, PATIENCE_S, TOP, at_the_top, start, stream
+from tests.radio.linux.traffic import Download, until
 
 pytestmark = pytest.mark.realtime
 
@@ -142,7 +142,6 @@ def test_a_download_over_a_radios_slower_link_costs_no_base_packet(roofs):
     expect_no_loss_as_downloads_begin(roofs, "c", "learn = false", figures_at_c="d 20\n60\n")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fences rise only after the first grant")
 def test_the_first_stream_on_a_channel_that_downloads_have_filled_loses_no_base_packet(roofs):
     (_, download), ladder = village(roofs, "learn = false", 170), ((12_000, 50.0),)
 
@@ -158,6 +157,29 @@ def test_the_first_stream_on_a_channel_that_downloads_have_filled_loses_no_base_
         assert not lost, f"{len(lost)} were lost, and the last was number {max(lost)}"
 
     roofs.play("a", story)
+
+
+def test_a_large_raise_beside_downloads_that_fill_their_fence_loses_no_base_packet(roofs):
+    """The stream's home is on a cable, so it knows of the channel only from the next relay."""
+    roofs.wire("h", "a")
+    roofs.route("ha", roofs["b"].v4)
+    (_, download), ladder = village(roofs, "learn = false", 170), ((1500, 50.0), (14_000, 90.0))
+
+    async def story(client):
+        news = roofs.traffic(roofs["h"].namespace, roofs["b"].namespace, roofs["b"].v4)
+        async with Sender(client, "news") as sender:
+            await start(sender, stream("news", roofs["b"].v4, ladder))
+            await sender.cap(1500)
+            await download("c")(5)
+            playing = asyncio.create_task(news.play(ladder, lambda: sender.grant.kbps))
+            await sender.cap(None)
+            await until(lambda: sender.grant.kbps == 14_000, "the raise", PATIENCE_S)
+            await asyncio.sleep(2)
+            playing.cancel()
+            await asyncio.sleep(1)
+        assert news.sent[1] and not news.lost(0, range(news.sent[0]))
+
+    roofs.play("h", story)
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=lambda each: each.name)

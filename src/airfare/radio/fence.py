@@ -20,11 +20,14 @@ from typing import Annotated, TypeAlias
 
 from msgspec import Meta, Struct
 
+from airfare.protocol.ports import FENCES_MOVE_S
+
 FILLED = 0.98  # of the airtime, by all the fences together
 MARGIN = 1.1  # A radio has this many times its grants, for their headers and for other traffic's 5%.
 LEAST_MARGIN = 1.05  # Where that does not fit, it has only enough for the headers.
 BID_LASTS_S = 3.5  # so that a relay which has died slows nobody for 5 s
 MAKE_ROOM_S = 0.6  # for a bid to travel two hops in hurried beacons, and for the fences there to be lowered
+STEP_SHARE = 0.1  # of the airtime. An excess of this much, until the fences have moved, queues for only 60 ms.
 IDLE_WEIGHT = 0.08  # of all the idle radios around one, together. A radio that wants all it can get has at least 1
 LEAST_SPARE = 0.01  # of the airtime, even if grants take it all, so that connections stay open
 FULL = 0.85  # A radio that uses this much of its spare airtime wants more.
@@ -64,6 +67,8 @@ class Fence:
         self.bid: Bid | None = None
         self.spare: float | None = None  # the airtime that it may fill besides its grants and their margin, if limited
         self.margin = MARGIN
+        self.step_share = 0.0  # the airtime that a stream from here may take before the fences have moved
+        self._protects_since = math.inf
         self._weight = 0.0
         self._peak = 0.0
         self._raised_at = self._stepped_at = -math.inf
@@ -72,6 +77,8 @@ class Fence:
         """`heard` has a bid for each radio in reach on the channel. It is empty for one that has announced none."""
         offers = [each.offer for each in heard if each.offer is not None]
         protects = load.is_fragile or any(each.is_fragile for each in heard)
+        self._protects_since = min(self._protects_since, now) if load.is_fragile else math.inf
+        self.step_share = STEP_SHARE if now >= self._protects_since + FENCES_MOVE_S else 0
         if not (protects or offers):
             self.bid = self.spare = None
             return

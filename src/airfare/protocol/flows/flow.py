@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from msgspec import UNSET, UnsetType
 
-from airfare.model.ladder import MAX_LAYERS
+from airfare.model.ladder import MAX_KBPS, MAX_LAYERS
 from airfare.model.stream import MAX_HOPS, Cause, DeadEnd, Why
 from airfare.protocol.constants import MAX_LENDING_GROUPS
 from airfare.protocol.flows.messages import FREE, Ask, Offer, Open, Permit, Route, Tolls, Wish, add_prices, add_tolls
@@ -66,6 +66,7 @@ class Flow:
         "route",
         "sender",
         "stamps",
+        "step_kbps",
         "target",
         "terms",
         "turned_away",
@@ -82,6 +83,7 @@ class Flow:
         self.further: Offer | None = None  # the next hop's offer
         self.further_route: Route | None = None
         self.route: Route | None = None  # ours
+        self.step_kbps = MAX_KBPS  # see `Route`
         self.stamps: dict[int, Stamp] = {}  # by zone
         self.contact_is_further = False  # whether some zone's contact is downstream
         self.promise = first_promise(ask.version, ask.promise)
@@ -153,7 +155,7 @@ class Flow:
         self.contact_is_further = any(each.has_contact for each in after)
         path = (self.relay, *further.path[:MAX_HOPS]) if further else (self.relay,)
         if old is None or (path, stamps) != (old.path, old.stamps):
-            self.route = Route(self.opened.slot, self.opened.serial, next_serial(), path, stamps)
+            self.route = Route(self.opened.slot, self.opened.serial, next_serial(), path, stamps, self.step_kbps)
 
     def step(self, broken: bool) -> None:
         """Updates the promise from the latest inputs. `broken` says that the link on either side is broken."""

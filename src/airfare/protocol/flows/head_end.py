@@ -104,6 +104,10 @@ class HeadEnd:
         return self._route.index(relay) if relay in self._route else 0
 
     @property
+    def step_kbps(self) -> float:
+        return self._flow.step_kbps
+
+    @property
     def suspected_since(self) -> float:
         """The latest time as of which a sign of life from the home counts, so that no sender outlasts the lease."""
         return self._lease.ends_at - QUIET_S if self._lease else math.inf

@@ -5,7 +5,7 @@ from typing import Annotated, TypeAlias
 
 from msgspec import Meta
 
-from airfare.model.ladder import MAX_LAYERS
+from airfare.model.ladder import MAX_KBPS, MAX_LAYERS
 from airfare.model.stream import MAX_HOPS, Cause, Name
 from airfare.protocol.constants import MAX_LENDING_GROUPS
 from airfare.protocol.encoding import Count, Key, Serial, Value
@@ -100,6 +100,7 @@ class Route(Value, frozen=True, tag=ROUTE):
     version: Count
     path: Annotated[tuple[Name, ...], Meta(min_length=1, max_length=MAX_HOPS + 1)]
     stamps: AllStamps
+    step_kbps: Count = MAX_KBPS  # the least `Link.step_kbps` on the way, as of when the flow was opened
 
     @property
     def key(self) -> Key:

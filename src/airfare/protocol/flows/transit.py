@@ -268,6 +268,8 @@ class Transit:
             has_vanished = flow.further is not None and offer is None
             wiring.route_is_stale |= route != flow.further_route
             flow.further, flow.further_route = offer, route
+            if route:
+                flow.step_kbps = min(flow.step_kbps, route.step_kbps)
             self.update(flow, interrupted=has_vanished)
 
     def _count_on_link(self, peer: Peer, hop: int, change: int) -> None:
@@ -353,7 +355,7 @@ class Transit:
         if len(self._flows) > (MAX_FLOWS if is_start_from_another_home else FLOWS_PER_STREAM * MAX_FLOWS):
             flow.turned_away = True
             return
-        flow.target, flow.channel = peer, peer.link.channel
+        flow.target, flow.channel, flow.step_kbps = peer, peer.link.channel, peer.link.step_kbps
         wiring.slot, wiring.serial = self._slots[peer].take(), self.next_serial()
         self._to[peer][wiring.slot] = flow
         self._count_on_link(peer, len(flow.opened.path) + 1, 1)

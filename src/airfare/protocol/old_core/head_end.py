@@ -146,6 +146,10 @@ class HeadEnd:
         return self._route.index(relay) if relay in self._route else 0
 
     @property
+    def step_kbps(self) -> float:
+        return self._flow.step_kbps
+
+    @property
     def suspected_since(self) -> float:
         """The time from which the sender counts the oldest suspicion, or infinity if there is none.
 
