@@ -137,7 +137,6 @@ def test_downloads_that_begin_at_once_cost_no_base_packet_even_in_their_first_mo
     expect_no_loss_as_downloads_begin(roofs, gateways, settings)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fence counts each byte at its radio's fastest link")
 def test_a_download_over_a_radios_slower_link_costs_no_base_packet(roofs):
     expect_no_loss_as_downloads_begin(roofs, "c", "learn = false", figures_at_c="d 20\n60\n")
 
@@ -155,6 +154,24 @@ def test_the_first_stream_on_a_channel_that_downloads_have_filled_loses_no_base_
         await asyncio.sleep(1)
         lost = news.lost(0, range(news.sent[0]))
         assert not lost, f"{len(lost)} were lost, and the last was number {max(lost)}"
+
+    roofs.play("a", story)
+
+
+def test_fences_stay_up_among_radios_that_lose_every_multicast_of_the_streams_sender(roofs):
+    _, download = village(roofs, "learn = false", 170)
+
+    async def story(client):
+        async with at_the_top(client, "news", roofs["b"].v4) as sender:
+            news = roofs.traffic(roofs["a"].namespace, roofs["b"].namespace, roofs["b"].v4)
+            download_kbps = download("c")
+            loss = 'type filter hook egress device "wlan0" priority 0; ip6 daddr ff02::a1f drop;'
+            roofs["a"].namespace.feed("nft -f -", [f"table netdev air {{ chain lossy {{ {loss} }}; }}"])
+            playing = asyncio.create_task(news.play(LADDER, lambda: sender.grant.kbps))
+            await download_kbps(WATCH_S)
+            playing.cancel()
+            await asyncio.sleep(1)
+        assert news.sent[0] > 700 and not news.lost(0, range(news.sent[0]))
 
     roofs.play("a", story)
 

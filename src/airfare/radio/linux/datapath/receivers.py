@@ -1,0 +1,54 @@
+"""Counts what one interface sends to each MAC address.
+
+It counts frames and not routes, since nftables cannot name an IPv4 route's next hop if that is an IPv6 address.
+"""
+
+import asyncio
+import time
+import zlib
+
+from airfare.radio.linux.datapath.channel import Channel
+from airfare.radio.linux.datapath.meter import RateMeter
+from airfare.radio.linux.datapath.ruleset import Chain, NamedSet, Ruleset
+from airfare.radio.linux.datapath.table import Table
+from airfare.radio.linux.kernel import primary_name
+
+CHECK_S = 5.0
+MAC_BYTES = 6
+_SENT = NamedSet("type ether_addr; flags dynamic; timeout 60s; size 1024;")
+
+
+class Receivers:
+    """Its table is loaded at the first reading, so an interface that needs none pays nothing."""
+
+    def __init__(self, interface: str, channel: Channel) -> None:
+        self._interface = interface
+        self._table = Table(f"netdev airfare_sent_{zlib.crc32(interface.encode()):08x}", channel)
+        self._meter = RateMeter()
+        self._check_at = 0.0
+        self._loading = asyncio.Lock()
+
+    async def read_kbps(self) -> dict[bytes, float]:
+        """Returns the rates of frames since the last reading. It is empty if they are not known."""
+        if time.monotonic() >= self._check_at:
+            async with self._loading:
+                await self._load()
+        try:
+            elements = await self._table.read("sent")
+        except OSError:
+            return {}
+        self._meter.read(time.monotonic(), {int.from_bytes(each.key): each.bytes for each in elements})
+        return {mac.to_bytes(MAC_BYTES): kbps for mac, kbps in self._meter.kbps.items()}
+
+    async def remove(self) -> None:
+        async with self._loading:
+            await self._table.remove()
+
+    async def _load(self) -> None:
+        """A chain can outlive its interface, and is then hooked to none. It comes before the chain of a `Detour`."""
+        self._check_at, device = time.monotonic() + CHECK_S, await asyncio.to_thread(primary_name, self._interface)
+        if self._table.is_loaded and not await self._table.is_hooked_to("counting", device):
+            await self._table.remove()
+        await self._table.check()
+        counting = Chain(["update @sent { ether daddr counter }"], f'egress device "{device}" priority -1')
+        await self._table.apply(Ruleset({"counting": counting}, {"sent": _SENT}))
