@@ -601,6 +601,37 @@ def test_rules_come_back_after_their_table_is_flushed(bench, monkeypatch, table)
     bench.run(story)
 
 
+@pytest.mark.parametrize(
+    "command",
+    [
+        "tc class del dev mesh0 classid af:1000",
+        "tc class del dev mesh0 classid af:6",
+        "tc class change dev mesh0 classid af:1 htb rate 100kbit",
+        "nft flush set inet airfare mesh",
+        "nft flush set inet airfare layered",
+        "nft flush set inet airfare_lease mesh",
+    ],
+)
+def test_a_class_or_an_element_comes_back_after_it_is_deleted_or_changed(bench, monkeypatch, command):
+    def state():
+        listed = bench.here.run("tc class show dev mesh0")
+        sets = "airfare mesh", "airfare layered", "airfare_lease mesh"
+        rates = sorted(re.findall(r"htb (af:\w+) .*(rate \w+) .*(ceil \w+)", listed))
+        return rates, [bench.here.run(f"nft list set inet {each}") for each in sets]
+
+    async def story(enforcer):
+        enforcer.resume([session(1000)])
+        await applied(enforcer)
+        before = state()
+        bench.here.run(command)
+        assert state() != before
+        await asyncio.sleep(0.5)
+        await until(lambda: state() == before, "it to come back")
+
+    monkeypatch.setattr(enforcer_module, "CHECK_S", 0.2)
+    bench.run(story)
+
+
 def test_a_thin_does_not_wait_for_a_change_of_classes(bench, monkeypatch, tmp_path):
     """A class needs the kernel's network lock, which any driver or program may hold."""
 

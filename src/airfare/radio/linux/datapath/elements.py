@@ -68,6 +68,10 @@ class Encoder:
         except (KeyError, OSError, OverflowError) as error:
             raise ValueError(error) from error
 
+    def question(self, key: str) -> bytes:
+        """Names an element to look up. A prefix is looked up by its first address."""
+        return _element(ip_network(key).network_address.packed, b"") if self._has_intervals else self.encode(key)
+
     def _data(self, value: str) -> bytes:
         if self._value_type != "verdict":
             return attribute(_VALUE, _concatenation(self._value_type.split(" . "), value))

@@ -154,6 +154,13 @@ def parse_place(reply: bytes) -> tuple[int, int]:
     return handle & 0xFFFF, TOP if parent == _ROOT else parent & 0xFFFF
 
 
+def has_rates_of(reply: bytes, wanted: HtbClass) -> bool:
+    """Whether a class that the kernel has described has this rate and ceiling."""
+    settings = attributes(attributes(reply[_MESSAGE.size :])[_OPTIONS])[1]
+    rates = [rate for _, rate in _RATE.iter_unpack(settings[: 2 * _RATE.size])]
+    return rates == [_bytes_per_s(wanted.kbps), _bytes_per_s(wanted.ceiling_kbps)]
+
+
 def parse_counts(reply: bytes) -> Counts:
     found = attributes(attributes(reply[_MESSAGE.size :])[_STATISTICS])
     return Counts(*_SENT.unpack_from(found[_SENT_STATISTICS]), *_QUEUED.unpack_from(found[_QUEUE_STATISTICS]))

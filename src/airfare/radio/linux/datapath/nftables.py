@@ -1,7 +1,7 @@
 """The netlink requests about one nftables table. See linux/netfilter/nf_tables.h. Each may raise OSError."""
 
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 from airfare.radio.linux.datapath.elements import Element, parse_element
 from airfare.radio.linux.netlink import CREATE, Netlink, Request, attributes, listed, nested, text
@@ -50,6 +50,12 @@ class TableRequests:
         replies = netlink.dump(_GET_ELEMENTS, self._table + text(_SET, set_name))
         lists = (attributes(reply[_FAMILY.size :]).get(_ELEMENTS, b"") for reply in replies)
         return [parse_element(element) for each in lists for element in listed(each)]
+
+    def lacks(self, elements: Mapping[str, Sequence[bytes]], netlink: Netlink) -> bool:
+        """Whether any of these elements, which are given by set, is missing."""
+        bodies = (body for name, some in elements.items() for each in some for body in self._lists(name, [each]))
+        answers = netlink.each([Request(_GET_ELEMENTS, 0, body) for body in bodies])
+        return any(isinstance(answer, FileNotFoundError) for answer in answers)
 
     def _lists(self, set_name: str, elements: Sequence[bytes]) -> Iterator[bytes]:
         for at in range(0, len(elements), _ELEMENTS_AT_ONCE):

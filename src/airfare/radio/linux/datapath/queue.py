@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import socket
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from functools import partial
 
 from msgspec import Struct
@@ -23,6 +23,7 @@ log = logging.getLogger(__name__)
 
 PROBE_TO = "ff02::114", 9  # a link-local group that is set aside for experiments (RFC 4727), and the discard port
 TRIAL_CLASS = 0xFFFE  # It exists only while the kernel is asked whether it has fq_codel.
+CHECKED_AT_ONCE = 256  # classes. A larger tree is checked in turns, to bound the processor time.
 
 
 class Landmarks(Struct, frozen=True):
@@ -61,6 +62,7 @@ class Queue:
         self._counts: dict[int, Counts] = {}
         self._refused: set[int] = set()  # classes that are tried again after each check
         self._overdue: set[int] = set()  # classes to write at the next `apply`, even if they have not changed
+        self._unchecked: list[int] = []  # classes that await their turn
         self._complaint = ""
         self._control_bytes = 0  # as of the last check
         self._is_blind = False  # Packets leave, but none is put in the class that the rules should give it.
@@ -118,7 +120,9 @@ class Queue:
             counts = await self._read([self._landmarks.control, self._landmarks.root])
             if len(counts) < 2 or (self._is_detoured and not await self._detour.in_use()):
                 self._note_removal(held)
-            elif has_rules:
+                return
+            await self._check_classes(held)
+            if has_rules:
                 await self._check_sight(counts)
 
     async def remove(self) -> None:
@@ -130,6 +134,18 @@ class Queue:
         if held is self._held and not self._needs_building:
             log.warning("the queue on %s was disturbed, and is being built again", self.interface)
             self._needs_building = True
+
+    async def _check_classes(self, held: HeldTree) -> None:
+        """A reading can overtake a change of ours, so a class that differs is read again in line with the changes."""
+        unchecked = self._unchecked or list(self._tree)
+        numbers, self._unchecked = unchecked[:CHECKED_AT_ONCE], unchecked[CHECKED_AT_ONCE:]
+        for call in self._channel.read, self._channel.change:
+            if not (numbers := await call(partial(_find_altered, held.requests, held.known(numbers)))):
+                return
+        log.warning("%d classes on %s were disturbed, and are being put back", len(numbers), self.interface)
+        for number in numbers:
+            held.doubt(number)
+        self._overdue.update(numbers)
 
     async def _check_sight(self, before: dict[int, Counts]) -> None:
         """Beacons usually show it, and else a probe does. An interface that sends nothing has nothing to shape."""
@@ -221,6 +237,11 @@ def sent_bytes(queues: Collection[Queue], numbers: Iterable[int]) -> dict[int, i
 def _read_counts(requests: Requests, numbers: Sequence[int], netlink: Netlink) -> dict[int, Counts]:
     answers = zip(numbers, netlink.each(list(map(requests.get_class, numbers))), strict=True)
     return {number: htb.parse_counts(answer) for number, answer in answers if isinstance(answer, bytes)}
+
+
+def _find_altered(requests: Requests, wanted: Mapping[int, HtbClass], netlink: Netlink) -> list[int]:
+    answers = zip(wanted, netlink.each(list(map(requests.get_class, wanted))), strict=True)
+    return [n for n, answer in answers if not (isinstance(answer, bytes) and htb.has_rates_of(answer, wanted[n]))]
 
 
 def _send_probe(interface: str) -> bool:

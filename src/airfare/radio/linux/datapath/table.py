@@ -7,6 +7,7 @@ sets' elements, readings and checks.
 import contextlib
 import logging
 from collections.abc import Mapping, Sequence
+from functools import partial
 
 from airfare.radio.linux.datapath.channel import Channel
 from airfare.radio.linux.datapath.elements import Element, encoder_for
@@ -18,6 +19,8 @@ from airfare.radio.linux.netlink import NETFILTER, Request
 
 log = logging.getLogger(__name__)
 
+CHECKED_AT_ONCE = 64  # elements of each set. A larger one is checked in turns, to bound the processor time.
+
 
 class HeldSet:
     """The elements that the kernel has been asked to hold in one set."""
@@ -26,6 +29,12 @@ class HeldSet:
         self.elements: dict[str, str] = {}
         self.refused: set[str] = set()
         self._source: Mapping[str, str] | None = None
+        self._unchecked: list[str] = []
+
+    def next_to_check(self) -> list[str]:
+        unchecked = self._unchecked or list(self.elements)
+        self._unchecked = unchecked[CHECKED_AT_ONCE:]
+        return unchecked[:CHECKED_AT_ONCE]
 
     def follow(self, wanted: NamedSet) -> SetChange:
         """An element that does not fit its type is left out, so that it cannot take the others down with it."""
@@ -103,7 +112,7 @@ class Table:
             self._loaded, self.complaint = None, str(error)
 
     async def check(self) -> None:
-        """Has the next `apply` put back rules that have vanished, or try again where it has failed."""
+        """Has the next `apply` put back rules or elements that have vanished, or try again where it has failed."""
         loaded, loads = self._loaded, self._loads
         if loaded is None:
             self._needs_repair = self.failing
@@ -112,6 +121,21 @@ class Table:
             found = await self._channel.read(self._requests.count_rules)
             is_settled = loads == self._loads and loads % 2 == 0
             self._needs_repair |= is_settled and found < sum(len(chain.rules) for chain in loaded.chains.values())
+            lacks_elements = await self._lacks_elements(loaded)
+            self._needs_repair |= lacks_elements and is_settled and loads == self._loads
+
+    async def _lacks_elements(self, loaded: Ruleset) -> bool:
+        """A reading can overtake a change of ours, so after a miss they are read again in line with the changes."""
+        lasting = {name: each.declaration for name, each in loaded.sets.items() if "timeout" not in each.declaration}
+        turns = [(name, held, held.next_to_check()) for name, held in self._sets.items() if name in lasting]
+        for call in self._channel.read, self._channel.change:
+            questions = {
+                name: [encoder_for(lasting[name]).question(key) for key in keys if key in held.elements]
+                for name, held, keys in turns
+            }
+            if not await call(partial(self._requests.lacks, questions)):
+                return False
+        return True
 
     async def has_rules(self, chain: str) -> bool:
         """Whether the kernel has any rule in this chain, from whichever run."""

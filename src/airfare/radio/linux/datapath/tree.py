@@ -26,8 +26,12 @@ class HeldTree:
             self._children[parent].add(number)
         self._with_old_packets = set(with_old_packets)
 
+    def known(self, numbers: Iterable[int]) -> dict[int, HtbClass]:
+        """Returns those of these classes whose settings the kernel has been given."""
+        return {number: held for number in numbers if (held := self._classes.get(number)) and held.kbps}
+
     def doubt(self, number: int) -> None:
-        """After a refusal, all of a class's settings are sent again when it is next written."""
+        """After a refusal or someone else's change, all of a class's settings are sent again when it is next written."""
         if held := self._classes.get(number):
             self._classes[number] = _unknown(held.parent)
 
