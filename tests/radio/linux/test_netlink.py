@@ -1,12 +1,14 @@
+import contextlib
 import socket
 import struct
 from unittest.mock import Mock
 
 import pytest
 
-from airfare.radio.linux.netlink import ROUTE, Netlink
+from airfare.radio.linux.netlink import ROUTE, Netlink, Request
 
 ENTRY, DONE, INTERRUPTED = 20, 3, 0x10
+GET_LINK = 18
 
 
 def dump_of(monkeypatch, *flags):
@@ -21,6 +23,15 @@ def dump_of(monkeypatch, *flags):
 
 def test_a_list_that_changes_while_it_is_read_is_asked_for_again(monkeypatch):
     assert dump_of(monkeypatch, INTERRUPTED, 0) == [struct.pack("=I", 2)]
+
+
+def test_a_refusal_is_reported_after_earlier_answers_have_overflowed_the_socket():
+    missing_interface = Request(GET_LINK, 0, struct.pack("=4xi8x", 2**30))
+    with contextlib.closing(Netlink(ROUTE)) as netlink:
+        netlink._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)
+        with pytest.raises(OSError, match="No buffer space"):
+            netlink.together([missing_interface] * 1000)
+        assert isinstance(netlink.together([missing_interface])[0], OSError)
 
 
 def test_a_list_that_never_stops_changing_is_an_error_and_not_a_short_list(monkeypatch):

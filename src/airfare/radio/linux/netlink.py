@@ -79,15 +79,22 @@ class Netlink:
             self._socket.setsockopt(socket.SOL_SOCKET, _FORCE_SEND_BUFFER, len(batch))
         self._socket.send(batch)
         answers: list[bytes | OSError | None] = [None] * len(requests)
-        with contextlib.suppress(BlockingIOError):
-            while True:  # Unlike `recv`, `read` does not wait for the socket's timeout.
-                for kind, _, sequence, body in messages(os.read(self._socket.fileno(), 65536)):
-                    if first <= sequence < first + len(requests):
-                        answers[sequence - first] = _refusal(body) if kind == _ERROR else body
+        try:
+            for kind, _, sequence, body in self._waiting_messages():
+                if first <= sequence < first + len(requests):
+                    answers[sequence - first] = _refusal(body) if kind == _ERROR else body
+        except OSError:
+            list(self._waiting_messages())  # After an overflow, the kernel drops answers silently until all are read.
+            raise
         return answers
 
     def close(self) -> None:
         self._socket.close()
+
+    def _waiting_messages(self) -> Iterator[tuple[int, int, int, bytes]]:
+        with contextlib.suppress(BlockingIOError):
+            while True:  # Unlike `recv`, `read` does not wait for the socket's timeout.
+                yield from messages(os.read(self._socket.fileno(), 65536))
 
     def _ask(self, kind: int, flags: int, question: bytes) -> Iterator[bytes]:
         self._sequence = (self._sequence + 1) % 2**32
