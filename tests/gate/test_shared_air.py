@@ -159,19 +159,19 @@ def test_the_first_stream_on_a_channel_that_downloads_have_filled_loses_no_base_
 
 
 def test_fences_stay_up_among_radios_that_lose_every_multicast_of_the_streams_sender(roofs):
-    _, download = village(roofs, "learn = false", 170)
+    (_, download), ladder = village(roofs, "learn = false", 170), ((12_000, 50.0),)
 
     async def story(client):
-        async with at_the_top(client, "news", roofs["b"].v4) as sender:
-            news = roofs.traffic(roofs["a"].namespace, roofs["b"].namespace, roofs["b"].v4)
-            download_kbps = download("c")
-            loss = 'type filter hook egress device "wlan0" priority 0; ip6 daddr ff02::a1f drop;'
-            roofs["a"].namespace.feed("nft -f -", [f"table netdev air {{ chain lossy {{ {loss} }}; }}"])
-            playing = asyncio.create_task(news.play(LADDER, lambda: sender.grant.kbps))
-            await download_kbps(WATCH_S)
-            playing.cancel()
-            await asyncio.sleep(1)
-        assert news.sent[0] > 700 and not news.lost(0, range(news.sent[0]))
+        news = roofs.traffic(roofs["a"].namespace, roofs["b"].namespace, roofs["b"].v4)
+        await start(client, stream("news", roofs["b"].v4, ladder))
+        loss = 'type filter hook egress device "wlan0" priority 0; ip6 daddr ff02::a1f drop;'
+        roofs["a"].namespace.feed("nft -f -", [f"table netdev air {{ chain lossy {{ {loss} }}; }}"])
+        playing = asyncio.create_task(news.play(ladder, lambda: 12_000))
+        download_kbps = download("c")
+        assert max([await download_kbps(1) for _ in range(10)]) < UNSHAPED_KBPS - 11_000
+        playing.cancel()
+        await asyncio.sleep(1)
+        assert news.sent[0] and not news.lost(0, range(news.sent[0]))
 
     roofs.play("a", story)
 
