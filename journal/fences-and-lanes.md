@@ -23,7 +23,7 @@ The first versions had five faults:
 - After a deep fade a link once carried 10 of 400 kbps. We think that its fence fell to a few kbps, and that control traffic ran HTB into debt. It has not recurred with a floor of 128 kbps.
 - Another router's routing packets waited 50 ms in a lane at the second hop, where two equal paces used to leave no queue. They now go first there too.
 
-Two holes remain, each with an expected failure. A fence counts every byte at its radio's fastest link, since HTB cannot count airtime.
+Two holes remained, and [were mended later](five-holes-in-the-shaper.md). A fence counts every byte at its radio's fastest link, since HTB cannot count airtime.
 And fences rise only after the first grant: a 12 Mbps stream that began on a full channel lost 465 packets in its first 1.2 s. Holding that grant until the fences stand was not tried.
 
 ## A class for each household

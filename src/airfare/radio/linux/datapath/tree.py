@@ -31,7 +31,7 @@ class HeldTree:
         return {number: held for number in numbers if (held := self._classes.get(number)) and held.kbps}
 
     def doubt(self, number: int) -> None:
-        """After a refusal or someone else's change, all of a class's settings are sent again when it is next written."""
+        """After a refusal or someone else's change, the whole class is sent again when it is next written."""
         if held := self._classes.get(number):
             self._classes[number] = _unknown(held.parent)
 
