@@ -90,11 +90,15 @@ class Debts:
             self._lowering.within(SEATS_FALL_S)
 
     def _has_all_from(self, peer: Peer) -> bool:
-        """Our disk may be old, so the other end's word counts too."""
+        """Our disk may be old, so the other end's word counts too.
+
+        While that end has debts itself, the flows that it sends may be new ones, with those that we owe yet to come.
+        """
         if (theirs := self._heard.get(peer)) is None or max(theirs.memory, self.memory) is Memory.NONE:
             return False
         _, owed = self.owed_on_link_to(peer) or (0, 0)
-        return self._present.get(peer.name, (0, 0))[1] >= max(owed, theirs.kbps[1]) - 1e-6
+        repaid = self._present.get(peer.name, (0, 0))[1] if theirs.memory is Memory.WHOLE else 0
+        return repaid >= max(owed, theirs.kbps[1]) - 1e-6
 
     def _check_for_repayment(self) -> None:
         """The debts end early once no more streams can come back."""
