@@ -84,7 +84,7 @@ class Link:
             self._certain, self.stirred_at = self.sums.certain, now
         cost = 1 / self.kbps if self.kbps else 0
         self.air = Sums._make([kbps * cost for kbps in self.sums])
-        if (owed_kbps := self.facts.owed_kbps - (self.sums.admitted if cost else 0)) > 0:
+        if owed_kbps := self.facts.owed_kbps:
             self.air = self.air._replace(seats=self.air.seats + owed_kbps * cost if cost else 1)
         elif not cost and self.facts.is_up and self.sums.seats:  # Seats of an unknown size keep out only starts.
             self.air = self.air._replace(seats=1)

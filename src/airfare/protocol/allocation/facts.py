@@ -25,7 +25,7 @@ class LinkFacts:
     guess_kbps: float | None = None  # these three are as in `ports.Link`
     brake_kbps: float | None = None
     ceiling_kbps: float | None = None
-    owed_kbps: float = 0  # after a restart, the seats that it may have had. Those that have come back are part of it
+    owed_kbps: float = 0  # after a restart, the seats that it may have had. The streams that it has now may be others
     saved_price: float = 0  # the sum of its groups' prices, as its guard last heard it from any steward
 
 

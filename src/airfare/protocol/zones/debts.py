@@ -1,7 +1,8 @@
 """Keeps starts out of the seats that a relay has forgotten in a restart.
 
 Each relay saves a bound on the base layers of its links. After a restart it *owes* that much on each, until the streams
-have had time to come back. If the relay at the other end remembers more, its figure replaces that.
+have had time to come back. The streams that it has meanwhile may be others, so they count on top of the debt.
+If the relay at the other end remembers more, its figure replaces that.
 """
 
 from collections.abc import Callable
@@ -9,6 +10,7 @@ from typing import TypeAlias
 
 from msgspec import DecodeError, msgpack
 
+from airfare.model.stream import MAX_HOPS
 from airfare.protocol.clock import Alarm, Clock
 from airfare.protocol.constants import OWED_S
 from airfare.protocol.disk import Disk
@@ -22,6 +24,8 @@ from airfare.protocol.zones.migration import delete_old_keys, has_old_seats
 
 Seats: TypeAlias = dict[str, list[float]]
 """By neighbour, the kbps of the base layers that go to it, and of those that come from it."""
+
+OWN_HOME = ""  # stands for a neighbour in `Seats`, from which the flows of our own home come
 
 _decode = msgpack.Decoder(dict[str, tuple[float, float]]).decode
 
@@ -42,6 +46,8 @@ class Debts:
         self._told: dict[Peer, None] = {}  # the partners that have been told that we have forgotten
         self._lowering = Alarm(clock, self._lower)
         self._stranded = 0  # the flows that have no link to go on by
+        self._has_old_disk = False
+        self._complete_hops = 0  # as in `LinkSeats`
         self._clock, self._lapses_at = clock, clock.now + OWED_S
         self._repayment = Alarm(clock, self._check_for_repayment)
         if self.memory is not Memory.WHOLE:
@@ -64,52 +70,71 @@ class Debts:
 
     def on_seats(self, peer: Peer, seats: LinkSeats) -> None:
         self._heard[peer] = seats
+        self._has_old_disk |= seats.memory is Memory.SAVED and seats.kbps[0] > self._owed.get(peer.name, (0, 0))[0]
         if seats.memory < self.memory:
             self._tell(peer, Urgency.PROMPT)
         elif seats.memory > self.memory:
             self._on_change()
 
     def _tell(self, peer: Peer, urgency: Urgency) -> None:
-        known = self._present if self.memory is Memory.WHOLE else self._saved
+        known = self._present if self.memory is Memory.WHOLE else self._owed
         to_it, from_it = known.get(peer.name, (0, 0))
-        peer.lane(Topic.ZONES).feed.put(LinkSeats(self.memory, (max(from_it, 0), max(to_it, 0))), urgency)
+        sent = max(self._present.get(peer.name, (0, 0))[0], 0)
+        seats = LinkSeats(self.memory, (max(from_it, 0), max(to_it, 0)), self._complete_hops, sent)
+        peer.lane(Topic.ZONES).feed.put(seats, urgency)
+
+    def _tell_all(self) -> None:
+        for peer in self._told:
+            self._tell(peer, Urgency.PROMPT if peer.name in self._saved else Urgency.LAZY)
 
     def count(self, flow: Flow, sign: int) -> None:
         """Adds a flow's base layer to its links, or takes it off."""
         self._stranded += 0 if flow.target or flow.is_last_relay else sign
         for way, peer in enumerate((flow.target, flow.sender)):
-            if peer:
-                present = self._present.setdefault(peer.name, [0, 0])
+            if peer or way:
+                name = peer.name if peer else OWN_HOME
+                present = self._present.setdefault(name, [0, 0])
                 present[way] += sign * flow.terms.rates[0]
-                if present[way] > self._saved.setdefault(peer.name, [0, 0])[way]:
-                    self._saved[peer.name][way] = _with_slack(present[way], flow.terms.rates[0])
+                if present[way] > self._saved.setdefault(name, [0, 0])[way]:
+                    self._saved[name][way] = _with_slack(present[way], flow.terms.rates[0])
                     self._disk.put("seats", self._saved)
-                if sign < 0 and peer in self._heard and self._heard[peer].memory < self.memory:
-                    self._tell(peer, Urgency.LAZY)
+            if sign < 0 and peer and peer in self._heard and self._heard[peer].memory < self.memory:
+                self._tell(peer, Urgency.LAZY)
         if sign < 0:
             self._lowering.within(SEATS_FALL_S)
 
-    def _has_all_from(self, peer: Peer) -> bool:
-        """Our disk may be old, so the other end's word counts too.
+    def _complete_hops_behind(self, peer: Peer) -> int:
+        """Returns how far beyond a neighbour we have every home's flows. Our disk may be old, so its word counts too.
 
-        While that end has debts itself, the flows that it sends may be new ones, with those that we owe yet to come.
+        A sum alone would not show that, since the flows that have come may be new ones.
         """
-        if (theirs := self._heard.get(peer)) is None or max(theirs.memory, self.memory) is Memory.NONE:
-            return False
         _, owed = self.owed_on_link_to(peer) or (0, 0)
-        repaid = self._present.get(peer.name, (0, 0))[1] if theirs.memory is Memory.WHOLE else 0
-        return repaid >= max(owed, theirs.kbps[1]) - 1e-6
+        if (theirs := self._heard.get(peer)) is None:
+            return 0 if owed or not self._is_disk_confirmed else MAX_HOPS
+        has_all_that_was_sent = self._present.get(peer.name, (0, 0))[1] >= theirs.sent_kbps - 1e-6
+        if max(theirs.memory, self.memory) is Memory.NONE or not has_all_that_was_sent:
+            return 0
+        return theirs.complete_hops if theirs.memory is not Memory.WHOLE and (owed or theirs.kbps[1]) else MAX_HOPS
+
+    @property
+    def _is_disk_confirmed(self) -> bool:
+        """Whether it has all the seats that our neighbours have saved, and so would name any relay that we await."""
+        return self.memory is Memory.SAVED and bool(self._heard) and not self._has_old_disk
 
     def _check_for_repayment(self) -> None:
         """The debts end early once no more streams can come back."""
-        has_all = bool(self._told) and not self._stranded and all(map(self._has_all_from, self._told))
-        if self._clock.now < self._lapses_at and not (has_all and self.home_has_opened_all()):
+        hops, had_none_of_its_own = 0, OWN_HOME not in self._owed and self._is_disk_confirmed
+        if self._told and not self._stranded and (had_none_of_its_own or self.home_has_opened_all()):
+            hops = 1 + min(map(self._complete_hops_behind, self._told))
+        if self._clock.now < self._lapses_at and hops <= MAX_HOPS:
+            if hops != self._complete_hops:
+                self._complete_hops = hops
+                self._tell_all()
             self._repayment.by(min(self._clock.now + REPAYMENT_CHECK_S, self._lapses_at))
             return
         self.memory = Memory.WHOLE
         delete_old_keys(self._disk)
-        for peer in self._told:
-            self._tell(peer, Urgency.LAZY)
+        self._tell_all()
         self._on_change()
         self._lower()
 

@@ -70,6 +70,8 @@ class LinkSeats(Value, frozen=True, tag=SEATS):
 
     memory: Memory
     kbps: tuple[Kbps, Kbps]  # of the base layers that come from the receiver, and of those that go to it
+    complete_hops: Count = 0  # the sender has the flows of all homes that are fewer than so many hops upstream
+    sent_kbps: Kbps = 0  # the base layers of the flows that it had then passed on to the receiver
 
     @property
     def key(self) -> Key:
