@@ -32,7 +32,9 @@ def is_cleared(hearing: Hearing, link: int, answered: frozenset[int]) -> bool:
 def _called_roll(hearing: Hearing, link: int, answered: frozenset[int], renewed_end: int, excuse: str) -> Roll:
     """Everyone answers a first call. Then one end of the link begins a new era, and the roll is called again."""
     clock = Clock(0)
-    roll = Roll(stand_in(clock=clock, pace=stand_in(gap_s=0), loss_allowance_s=0), ignore, ignore)
+    roll = Roll(
+        stand_in(clock=clock, pace=stand_in(gap_s=0), loss_allowance_s=0, is_in_crowded_air=False), ignore, ignore
+    )
     members = [Member(0, Table(), clock.now) for _ in hearing]
     for index, member in enumerate(members):
         member.tag = index + 1
