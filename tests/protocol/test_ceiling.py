@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from airfare.protocol.relay import HAS_STEWARDS
 from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import chain, link, mesh, rates, start, wait
 
@@ -21,15 +22,24 @@ def rates_under(simulation, ceiling_kbps):
     return tuple(each[-1].kbps for each in settled)
 
 
-def test_ceilings_on_three_hops_take_the_least_valuable_layers_give_them_back_and_never_take_a_base():
+def check_ceilings_on_three_hops(links, hops_per_ceiling):
     starts = start(0, "ad", "dear", "news", weight=1.5), start(0, "ad", "cheap", "news")
-    links = [link(ends, channel=n) for n, ends in enumerate(("ab", "bc", "cd"))]
     simulation = Simulation(mesh(links, *starts, duration_s=200))
     wait(simulation, 5)
-    assert rates_under(simulation, 7000) == (4000, 2000)
-    assert rates_under(simulation, 100) == (500, 500)
-    assert rates_under(simulation, 4500) == (2000, 2000)
-    assert rates_under(simulation, 8000) == (4000, 4000)
+    assert rates_under(simulation, 7000 * hops_per_ceiling) == (4000, 2000)
+    assert rates_under(simulation, 100 * hops_per_ceiling) == (500, 500)
+    assert rates_under(simulation, 4500 * hops_per_ceiling) == (2000, 2000)
+    assert rates_under(simulation, 8000 * hops_per_ceiling) == (4000, 4000)
+
+
+def test_ceilings_on_three_hops_take_the_least_valuable_layers_give_them_back_and_never_take_a_base():
+    """Stewards apply a ceiling to a whole group, and the old core to each radio."""
+    check_ceilings_on_three_hops(chain("abcd"), 3 if HAS_STEWARDS else 1)
+
+
+@pytest.mark.old_core_bug("its ceilings on separate channels do not settle on the best layers")
+def test_ceilings_on_three_channels_settle_on_the_same_layers():
+    check_ceilings_on_three_hops([link(ends, channel=n) for n, ends in enumerate(("ab", "bc", "cd"))], 1)
 
 
 @pytest.mark.old_core_bug("it applies a ceiling to each radio by itself")
