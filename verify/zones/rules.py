@@ -33,7 +33,7 @@ def _called_roll(hearing: Hearing, link: int, answered: frozenset[int], renewed_
     """Everyone answers a first call. Then one end of the link begins a new era, and the roll is called again."""
     clock = Clock(0)
     roll = Roll(
-        stand_in(clock=clock, pace=stand_in(gap_s=0), loss_allowance_s=0, is_in_crowded_air=False), ignore, ignore
+        stand_in(clock=clock, pace=stand_in(gap_s=0, is_in_crowded_air=False), loss_allowance_s=0), ignore, ignore
     )
     members = [Member(0, Table(), clock.now) for _ in hearing]
     for index, member in enumerate(members):
