@@ -35,6 +35,7 @@ class Links:
         self._at: defaultdict[int, dict[BusyLink, None]] = defaultdict(dict)  # by the tag of either end
         self._readings: defaultdict[Member, dict[int, Reading]] = defaultdict(dict)  # by the receiver's tag
         self._receivers: defaultdict[Member, dict[int, int]] = defaultdict(dict)  # by slot
+        self._hears: dict[int, frozenset[int]] = {}  # for each end, as the allocator has it
         self._debts: dict[tuple[Member, int], list[BusyLink]] = {}
 
     def __iter__(self) -> Iterator[BusyLink]:
@@ -52,7 +53,7 @@ class Links:
             link = self._by_ends[ends] = BusyLink(LinkFacts(link_of(*ends), guard, receiver), ends)
             for end in ends:
                 if end not in self._at and (member := self._roll.members.get(end)):
-                    self._allocator.set_hearing(end, frozenset(member.card.hears), -math.inf)
+                    self._set_hearing(end, frozenset(member.card.hears), -math.inf)
                 self._at[end][link] = None
         if is_owned:
             self._once_owned.add(ends)
@@ -71,6 +72,7 @@ class Links:
                 del self._at[end][link]
                 if not self._at[end]:
                     del self._at[end]
+                    self._hears.pop(end, None)
 
     def reading_of(self, link: BusyLink) -> tuple[Member, Reading] | None:
         """Returns the link's guard and its reading, unless the guard is missing or has sent none."""
@@ -100,9 +102,23 @@ class Links:
 
     def on_hearing(self, member: Member, changed_at: float) -> None:
         if member.tag in self._at:
-            self._allocator.set_hearing(member.tag, frozenset(member.card.hears), changed_at)
+            self._set_hearing(member.tag, frozenset(member.card.hears), changed_at)
+
+    def correct_hearing_of(self, relay: int) -> None:
+        """A missing relay cannot say that it has gone out of range, so the word of those who are present counts."""
+        members = self._roll.members
+        if relay in self._at and relay in self._hears and not (relay in members and members[relay].is_present):
+            present = [members[tag] for tag in self._hears[relay] if tag in members and members[tag].is_present]
+            gone = {member.tag for member in present if relay not in member.card.hears}
+            self._set_hearing(relay, self._hears[relay] - gone, -math.inf)
+
+    def _set_hearing(self, relay: int, heard: frozenset[int], changed_at: float) -> None:
+        self._hears[relay] = heard
+        self._allocator.set_hearing(relay, heard, changed_at)
 
     def on_presence(self, member: Member) -> None:
+        self.on_hearing(member, -math.inf)
+        self.correct_hearing_of(member.tag)
         for link in self._at.get(member.tag, ()):
             self._refresh(link)
 

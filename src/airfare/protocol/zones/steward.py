@@ -139,7 +139,6 @@ class Steward:
             self._end_session(earlier)
         self._roll.add(member)
         self._roll.on_card(member, card)
-        self._links.on_hearing(member, -math.inf)
         self._links.on_presence(member)
 
     def _note_replacement(self, earlier: Member, member: Member, card: Card) -> None:
@@ -158,6 +157,10 @@ class Steward:
         self._roll.on_card(member, card)
         if card.hears != heard:
             self._links.on_hearing(member, self._clock.now - member.delay_s - SURVEY_S)
+            for tag in sorted(set(heard).difference(card.hears)):
+                self._links.correct_hearing_of(tag)
+                if self._links.is_busy(tag) and tag in self._roll.members:
+                    self._roll.call(self._roll.members[tag])
 
     def _on_reading(self, member: Member, slot: int, reading: Reading | None) -> None:
         link = self._links.on_reading(member, slot, reading)
