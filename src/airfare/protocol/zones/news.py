@@ -70,7 +70,7 @@ class News:
             if not told or told.guard is not guard or _differs_much(told.news, news):
                 told = self._tell(guard, news)
             elif news != told.news:
-                due = min(told.at + c.NEWS_REFRESH_S, max(told.at, self.read_at) + c.NEWS_QUIET_S)
+                due = min(told.at + c.NEWS_REFRESH_S, self.read_at + c.NEWS_QUIET_S)
                 if now >= due or not guard.delay_s:
                     told = self._tell(guard, news)
                 else:

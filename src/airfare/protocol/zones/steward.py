@@ -164,7 +164,8 @@ class Steward:
 
     def _on_reading(self, member: Member, slot: int, reading: Reading | None) -> None:
         link = self._links.on_reading(member, slot, reading)
-        self._news.read_at = self._clock.now
+        if reading:
+            self._news.read_at = self._clock.now
         if reading is None:
             self._news.on_withdrawn(member, slot)
         elif link and reading.question:
