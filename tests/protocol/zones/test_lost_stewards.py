@@ -3,6 +3,8 @@
 It is s, which has a second radio and hangs off a. The streams run h > a > b and c > d, and ab conflicts with cd.
 """
 
+from itertools import pairwise
+
 import pytest
 
 from airfare.model.stream import State
@@ -114,3 +116,20 @@ def test_a_deep_fade_as_a_steward_four_hops_away_dies_preempts_the_rival_within_
     fading = (0, 20), (LOST_AT, 0.8)
     simulation = village(Crash, ab=fading, cd=1, ladders=("flat", "flat"), priorities=(1, 0), spur="stub")
     assert kbps_at(simulation, LOST_AT + 2) == [500, 0]
+
+
+LATE_ELECTION = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/breaking-the-stewards.md")
+
+
+@each_fault
+@pytest.mark.parametrize(("hops", "delay_s"), [(2, 0), (5, 0), (2, 1), pytest.param(6, 1, marks=LATE_ELECTION)])
+def test_a_rival_is_cut_within_2_s_when_a_link_with_only_base_layers_fades_far_from_a_lost_steward(
+    fault, hops, delay_s
+):
+    """The rival's home is so many hops from its link, and the fade comes so long after the loss."""
+    backbone = [link(ends, channel=10 + n) for n, ends in enumerate(pairwise("ABCDEF"[:hops] + "a"))]
+    fading = link("cd", ((0, 20), (LOST_AT + delay_s, 1)))
+    links = [SECOND_RADIO, link("sy", channel=7), "sa", *backbone, link("ab", 5), "bc", fading]
+    simulation = simulate(links, start(0, "Ab", "rival", "news"), start(1, "cd"), fault(LOST_AT, "s"))
+    assert kbps_at(simulation, LOST_AT + delay_s, ["rival"]) == [4000]
+    assert kbps_at(simulation, LOST_AT + delay_s + 2, ["rival"]) <= [2000]

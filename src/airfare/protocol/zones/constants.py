@@ -70,6 +70,7 @@ THINNING_AIRTIME = 0.1  # a fall that adds this much airtime is thinned at once,
 SLIGHT_EXCESS = (
     0.04  # a guard leaves so little overload to a steward whose answer is not yet due, as it may not be real
 )
+SUCCESSION_HOPS = 10  # a new steward's announcement, a rival's claims and its cut take two each, and the way home four
 CUT_SLACK_S = 0.15  # a guard's own cut reaches the sender this long before the promised time
 HANDOVER_S = 0.5  # it stands this long after the steward has settled the fall, for the steward's cuts to take over
 

@@ -178,8 +178,17 @@ class Guard:
                 self._deadline.within(0)
             if is_exposed:
                 membership.expect_receipt(c.URGENT_PATIENCE_S if is_deep or load + added > 1 else c.PATIENCE_S)
+                if self._cannot_await_a_receipt(membership, added, load):
+                    membership.doubt()
             is_deep |= is_exposed and load + added > 1
         return Urgency.URGENT if is_deep else Urgency.PROMPT
+
+    def _cannot_await_a_receipt(self, membership: Membership, added: float, load: float) -> bool:
+        """Whether rivals must give way for a deep fall, and a successor would be too late by then."""
+        upper_kbps = sum(flow.terms.kbps(flow.layers) - flow.terms.kbps(1) for flow in self.outgoing if flow.layers)
+        left = min(load, MAX_LOAD) + added - upper_kbps / self._kbps
+        needed_s = 2 * membership.zone.delay_s + c.URGENT_PATIENCE_S + c.SUCCESSION_HOPS * self.peer.trips.delay_s
+        return left >= MAX_LOAD + c.THINNING_AIRTIME and needed_s > REACTION_S - SURVEY_S
 
     def _added_airtime(self, fell_from_kbps: float) -> float:
         return self._sent_kbps() * (1 / self._kbps - 1 / fell_from_kbps)

@@ -125,6 +125,11 @@ class Membership:
             self._remote.ask_for_receipt()
             self._overdue.within(self._remote.round_trip_s + patience_s + self._peers.loss_allowance_s)
 
+    def doubt(self) -> None:
+        """Has the relay turn to another steward at once, until the receipt that it expects has come."""
+        if not self.is_doubted:
+            self._overdue.within(0)
+
     # Flows
 
     def stamp(self, flow: Flow, era: int) -> None:
