@@ -3,12 +3,12 @@
 It is s, which has a second radio and hangs off a. The streams run h > a > b and c > d, and ab conflicts with cd.
 """
 
-from itertools import pairwise
+from itertools import pairwise, product
 
 import pytest
 
 from airfare.model.stream import State
-from airfare_lab.scenario import Cap, Crash, Partition, Pause
+from airfare_lab.scenario import Cap, Crash, Hearing, Partition, Pause
 from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import chain, link, mesh, rates, start
 from tests.protocol.zones.relays import SECOND_RADIO, make_relay
@@ -111,7 +111,6 @@ def test_a_fade_on_a_long_path_of_a_flat_mesh_is_cut_within_2_s_as_its_steward_i
     assert kbps_at(simulation, LOST_AT + 2, ["ag"]) in ([500], [1000])
 
 
-@pytest.mark.xfail(strict=True, reason="the guard doubts a far steward only after a round trip to it")
 def test_a_deep_fade_as_a_steward_four_hops_away_dies_preempts_the_rival_within_2_s():
     fading = (0, 20), (LOST_AT, 0.8)
     simulation = village(Crash, ab=fading, cd=1, ladders=("flat", "flat"), priorities=(1, 0), spur="stub")
@@ -133,3 +132,14 @@ def test_a_rival_is_cut_within_2_s_when_a_link_with_only_base_layers_fades_far_f
     simulation = simulate(links, start(0, "Ab", "rival", "news"), start(1, "cd"), fault(LOST_AT, "s"))
     assert kbps_at(simulation, LOST_AT + delay_s, ["rival"]) == [4000]
     assert kbps_at(simulation, LOST_AT + delay_s + 2, ["rival"]) <= [2000]
+
+
+@LATE_ELECTION
+def test_upper_layers_rise_within_5_s_of_the_death_of_a_steward_in_the_middle_of_a_grid():
+    rows = "abcd", "esgh", "ijkl", "mnop"
+    links = [each for line in (*rows, *zip(*rows, strict=True)) for each in chain(line, 60)]
+    squares = product(pairwise(rows), range(3), range(2))
+    diagonals = tuple(Hearing(upper[n + way], lower[n + 1 - way], 1) for (upper, lower), n, way in squares)
+    events = start(0, "mp", "mp", "news"), Cap(5, "mp", 500), Cap(LOST_AT, "mp", None), Crash(LOST_AT, "s")
+    simulation = Simulation(mesh([SECOND_RADIO, *links], *events, hears=diagonals), make_relay=make_relay)
+    assert kbps_at(simulation, LOST_AT + 5, ["mp"]) == [4000]

@@ -172,6 +172,7 @@ class Channel:
             self._stamp_all(joined)
         for membership in self.memberships.values():
             membership.is_owner = membership.zone is self.own
+            membership.is_senior = membership.zone.seniority > self._host.seniority
             membership.is_outranked = self.own is not None and self.own.seniority > membership.zone.seniority
             membership.send_card(self.neighbourhood, is_busy=bool(self.guards))
         for guard in list(self.guards.values()):

@@ -54,6 +54,7 @@ class Membership:
         self.is_doubted = False  # whether the steward's receipt is overdue
         self.has_failed = False  # whether the session must end
         self.is_owner = False  # whether its steward owns this relay's links
+        self.is_senior = False  # whether its steward is senior to this relay
         self.is_outranked = False  # whether a senior steward owns this relay's links
         self._transit, self._rng, self._listener = transit, rng, listener
         self._peers, self._clock = transit.peers, transit.peers.clock
@@ -126,8 +127,11 @@ class Membership:
             self._overdue.within(self._remote.round_trip_s + patience_s + self._peers.loss_allowance_s)
 
     def doubt(self) -> None:
-        """Has the relay turn to another steward at once, until the receipt that it expects has come."""
-        if not self.is_doubted:
+        """Has the relay turn to another steward at once, until the receipt that it expects has come.
+
+        A junior steward is left in peace, because it would lose its office, and its books with it.
+        """
+        if self.is_senior and not self.is_doubted:
             self._overdue.within(0)
 
     # Flows
