@@ -4,7 +4,7 @@ import re
 import socket
 from contextlib import suppress
 from ipaddress import ip_address
-from typing import Annotated, TypeVar
+from typing import Annotated, Any, TypeVar
 
 import msgspec
 from aiohttp import web
@@ -17,6 +17,21 @@ MAX_BODY_BYTES = 16_384
 
 Body = TypeVar("Body")
 Waited = Annotated[float, Meta(ge=0, le=1e9)]
+
+
+class _Parameters(msgspec.Struct):
+    """msgspec keeps what it has worked out about a struct. It would analyse a bare type again for each request."""
+
+    name: Name = "?"
+    version: Version | None = None
+    asker: Count | None = None
+    waited_s: Waited = 0
+    receipt: Receipt | None = None
+
+
+def _convert(value: object, parameter: str) -> Any:
+    is_text = parameter in ("name", "receipt")
+    return getattr(msgspec.convert({parameter: value}, _Parameters, strict=is_text), parameter)
 
 
 class BadRequest(Exception):
@@ -42,7 +57,7 @@ async def read_body(request: web.Request, shape: type[Body]) -> Body:
 
 def name_of(request: web.Request) -> str:
     try:
-        name: str = msgspec.convert(request.match_info["name"], Name)
+        name: str = _convert(request.match_info["name"], "name")
     except ValueError as error:
         raise BadRequest("a name is 1 to 64 printable ASCII characters, with no space at either end", "name") from error
     return name
@@ -52,7 +67,7 @@ def version_of(request: web.Request, field: str) -> Version | None:
     if field not in request.query:
         return None
     try:
-        version: Version = msgspec.convert(request.query[field].split(","), Version, strict=False)
+        version: Version = _convert(request.query[field].split(","), "version")
     except ValueError as error:
         raise BadRequest(f"a {field} is two whole numbers, as in ?{field}=3,41", field) from error
     return version
@@ -64,7 +79,7 @@ def number_of(request: web.Request) -> Version | None:
 
 def asker_of(request: web.Request) -> int | None:
     try:
-        asker: int | None = msgspec.convert(request.query.get("asker"), Count | None, strict=False)
+        asker: int | None = _convert(request.query.get("asker"), "asker")
     except ValueError as error:
         raise BadRequest("an asker is a whole number, as in ?asker=8120553", "asker") from error
     return asker
@@ -91,7 +106,7 @@ def caller_of(request: web.Request) -> str:
 
 def waited_s_of(request: web.Request) -> float:
     try:
-        waited_s: float = msgspec.convert(request.query.get("waited_s", 0), Waited, strict=False)
+        waited_s: float = _convert(request.query.get("waited_s", 0), "waited_s")
     except ValueError as error:
         raise BadRequest("a wait is a number of seconds, as in ?waited_s=7", "waited_s") from error
     return waited_s
@@ -99,7 +114,7 @@ def waited_s_of(request: web.Request) -> float:
 
 def receipt_of(request: web.Request) -> str | None:
     try:
-        receipt: str | None = msgspec.convert(request.query.get("receipt"), Receipt | None)
+        receipt: str | None = _convert(request.query.get("receipt"), "receipt")
     except ValueError as error:
         raise BadRequest("a receipt is the text that a grant had, unchanged", "receipt") from error
     return receipt

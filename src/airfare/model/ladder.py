@@ -1,7 +1,6 @@
 """A stream's ladder, which is the bitrate and quality of each of its layers, and the utilities that follow from it."""
 
 import math
-from itertools import pairwise
 from typing import TypeAlias
 
 Kbps: TypeAlias = int | float
@@ -16,10 +15,13 @@ def check_ladder(ladder: Ladder) -> None:
     """Raises ValueError, with the reason, if the ladder is not valid."""
     if not 1 <= len(ladder) <= MAX_LAYERS:
         raise ValueError(f"a ladder has 1 to {MAX_LAYERS} layers")
-    if not all(0 < kbps <= MAX_KBPS and 0 < quality < math.inf for kbps, quality in ladder):
-        raise ValueError(f"a ladder's qualities are above 0, and its rates above 0 and at most {MAX_KBPS} kbps")
-    if not all(low[0] < high[0] and low[1] < high[1] for low, high in pairwise(ladder)):
-        raise ValueError("a ladder's rates and qualities must both rise")
+    lower_kbps = lower_quality = 0.0
+    for kbps, quality in ladder:
+        if not (0 < kbps <= MAX_KBPS and 0 < quality < math.inf):
+            raise ValueError(f"a ladder's qualities are above 0, and its rates above 0 and at most {MAX_KBPS} kbps")
+        if kbps <= lower_kbps or quality <= lower_quality:
+            raise ValueError("a ladder's rates and qualities must both rise")
+        lower_kbps, lower_quality = kbps, quality
 
 
 def layers_under(ladder: Ladder, cap: Kbps | None) -> int:

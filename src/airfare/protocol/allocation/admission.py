@@ -11,7 +11,7 @@ waits in another zone takes no room here, because it would block others with air
 import math
 from collections import defaultdict
 from collections.abc import Callable, Collection
-from functools import cache
+from functools import cache, cached_property
 
 from airfare.protocol.allocation.books import NOTHING, Group, Link, Path, Route, paths_in
 from airfare.protocol.allocation.commit import by_group
@@ -46,8 +46,14 @@ class Queue:
         self._now, self._contested, self._clearance, self._is_current = now, contested, clearance, is_current
         self._ahead: dict[Group, float] = defaultdict(float)  # the base load of the starts that have been let through
         self._holding: dict[Group, float] = defaultdict(float)  # of the others that may yet be admitted
-        self._spare_seats = cache(_count_spare_seats)
-        self._idle_seats = cache(self._count_idle_seats)
+
+    @cached_property
+    def _spare_seats(self) -> Callable[[Group], float]:
+        return cache(_count_spare_seats)
+
+    @cached_property
+    def _idle_seats(self) -> Callable[[Group], float]:
+        return cache(self._count_idle_seats)
 
     def judge(self, starts: Collection[Path]) -> None:
         queue = sorted(starts, key=lambda path: path.facts.terms.place_in_queue)

@@ -1,11 +1,12 @@
 """Opens paths for a home's streams. Requests, saving and grants reach the mesh only through this and `Session`."""
 
 from collections.abc import Callable
+from functools import lru_cache
 from typing import cast
 
 from msgspec.structs import replace
 
-from airfare.model.ladder import slopes
+from airfare.model.ladder import Ladder, slopes
 from airfare.model.stream import QUIET_S, Borrowing, Stream, Version
 from airfare.protocol.allocation.policy import Policy
 from airfare.protocol.clock import Alarm
@@ -18,9 +19,15 @@ from airfare.protocol.wire.packets import pack
 HALF = 2**32  # a path's id has 64 bits: the home's epoch, and a count that no run can exhaust
 
 
+@lru_cache(256)
+def _slopes_per_mbps(ladder: Ladder, weight: float) -> tuple[int, ...]:
+    """The viewers of one title share them."""
+    return tuple(to_log_scale(1000 * slope) for slope in slopes(ladder, weight))
+
+
 def terms_of(home: str, stream: Stream) -> Terms:
     rates = tuple(kbps for kbps, _ in stream.ladder)
-    per_mbps = tuple(to_log_scale(1000 * slope) for slope in slopes(stream.ladder, stream.weight))
+    per_mbps = _slopes_per_mbps(stream.ladder, stream.weight)
     terms = home, stream.name, stream.to, stream.port, stream.priority, stream.asked_at, rates, per_mbps
     borrows, ends_early = stream.borrows is not Borrowing.NEVER, stream.match is not None and stream.match.ends_early
     return Terms(*terms, borrows=borrows, packets=pack(stream.packets), ends_early=ends_early)
