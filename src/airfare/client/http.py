@@ -4,8 +4,8 @@ import asyncio
 import math
 import socket
 import struct
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, nullcontext, suppress
 from functools import partial
 from time import monotonic
 from typing import Self, TypeVar
@@ -28,6 +28,7 @@ from airfare.model.stream import BUSY, Reply, Stream
 CLOSING_S = 0.1  # for a WebSocket's closing handshake, which a silent home never finishes
 REPLY_STATUSES = (200, 404, 409, 410, 422, 428)
 PASSING_STATUSES = (408, 425, 429)  # with which a proxy asks for another attempt
+MAX_BUSY_RETRIES = 128  # starts that are repeated at once after `busy`. Thousands would take all of a small board
 
 Answer = TypeVar("Answer")
 
@@ -58,6 +59,7 @@ class Client:
             timeout=aiohttp.ClientTimeout(),
             cookie_jar=aiohttp.DummyCookieJar(),
         )
+        self._busy_retries = asyncio.Semaphore(MAX_BUSY_RETRIES)
         self._partings = Partings(closing_s)
         self.feed = GrantFeed(self._open_websocket)
         """The one connection on which all of this client's senders follow their streams."""
@@ -99,14 +101,14 @@ class Client:
             )
             return self._try("PUT", path + query, Reply, body)
 
-        return await self._retry_numbered(attempt)
+        return await self._retry(self._taking_turns_once_busy(self._numbered(attempt)))
 
     async def cap(self, name: str, kbps: Kbps | None) -> Reply:
         if kbps is not None and not math.isfinite(kbps):  # JSON would make it null, which lifts the cap
             raise Rejected("kbps: expected a finite number")
         path, body, receipt = f"{_stream_path(name)}/cap", {"kbps": kbps}, self._receipt(name)
-        return await self._retry_numbered(
-            lambda number: self._try("PUT", path + _query(number=number, receipt=receipt), Reply, body)
+        return await self._retry(
+            self._numbered(lambda number: self._try("PUT", path + _query(number=number, receipt=receipt), Reply, body))
         )
 
     async def stop(self, name: str) -> Reply:
@@ -157,7 +159,7 @@ class Client:
     async def _ask(self, method: str, path: str, shape: type[Answer], body: object = None) -> Answer:
         return await self._retry(lambda: self._try(method, path, shape, body))
 
-    async def _retry_numbered(self, attempt: Callable[[str], Awaitable[Reply]]) -> Reply:
+    def _numbered(self, attempt: Callable[[str], Awaitable[Reply]]) -> Callable[[], Awaitable[Reply]]:
         """Makes a request under a number from its home, so that an attempt which arrives late undoes nothing."""
         number = "new"
 
@@ -169,7 +171,33 @@ class Client:
                 number = f"{reply.number[0]},{reply.number[1]}"
             raise Unreachable(f"{self.url} has forgotten the request's number")
 
-        return await self._retry(numbered_attempt)
+        return numbered_attempt
+
+    def _taking_turns_once_busy(self, attempt: Callable[[], Awaitable[Reply]]) -> Callable[[], Awaitable[Reply]]:
+        was_busy = False
+
+        async def attempt_in_turn() -> Reply:
+            nonlocal was_busy
+            try:
+                async with self._turn() if was_busy else nullcontext():
+                    return await attempt()
+            except Busy:
+                was_busy = True
+                raise
+
+        return attempt_in_turn
+
+    @asynccontextmanager
+    async def _turn(self) -> AsyncIterator[None]:
+        try:
+            async with asyncio.timeout(ATTEMPT_S):
+                await self._busy_retries.acquire()
+        except TimeoutError as error:
+            raise Busy(f"{self.url} is busy with other starts") from error
+        try:
+            yield
+        finally:
+            self._busy_retries.release()
 
     async def _retry(self, attempt: Callable[[], Awaitable[Answer]]) -> Answer:
         loop = asyncio.get_running_loop()
