@@ -2,7 +2,8 @@
 
 That is a busy home's longest step by far. Python's own rule counts the objects that have survived a young collection,
 even those that have been freed since, so a home with changing streams would collect every few seconds. Here, a full
-collection waits until the heap has really grown. See journal/what-a-home-costs.md.
+collection waits until the heap has grown by more than its streams explain. On a small board with thousands of streams,
+one takes so long that they all stall. See journal/what-a-home-costs.md and journal/a-small-gateway.md.
 """
 
 import asyncio
@@ -15,17 +16,25 @@ YOUNG_OBJECTS = 5000  # most objects of a request are gone before so many more h
 MIDDLE_COLLECTIONS = 2
 NEVER = 10**9
 GROWTH, GROWTH_WHILE_BEHIND = 1.15, 1.5  # of the heap, since the last full collection
+BLOCKS_PER_FLOW, BLOCKS_PER_ROW, BLOCKS_PER_REQUEST = 200, 30, 200  # a little more than each really takes
+
+
+def expected_blocks(flows: int, rows: int, requests: int) -> int:
+    return BLOCKS_PER_FLOW * flows + BLOCKS_PER_ROW * rows + BLOCKS_PER_REQUEST * requests
 
 
 @contextmanager
-def collecting_by_growth(is_behind: Callable[[], bool]) -> Iterator[None]:
+def collecting_by_growth(is_behind: Callable[[], bool], expected: Callable[[], int] = lambda: 0) -> Iterator[None]:
+    """`expected` returns the blocks of memory that are known to be in use."""
+    explained = expected()
     loop, usual, blocks = asyncio.get_running_loop(), gc.get_threshold(), sys.getallocatedblocks()
 
     def check() -> None:
-        nonlocal blocks
-        if sys.getallocatedblocks() >= blocks * (GROWTH_WHILE_BEHIND if is_behind() else GROWTH):
+        nonlocal blocks, explained
+        unexplained = sys.getallocatedblocks() - max(expected() - explained, 0)
+        if unexplained >= blocks * (GROWTH_WHILE_BEHIND if is_behind() else GROWTH):
             gc.collect()
-            blocks = sys.getallocatedblocks()
+            blocks, explained = sys.getallocatedblocks(), expected()
 
     def on_collection(phase: str, info: dict[str, int]) -> None:
         if phase == "stop" and info["generation"] == 1:

@@ -19,7 +19,7 @@ from airfare.protocol.allocation.overloads import Overloads
 from airfare.protocol.allocation.policy import Policy
 from airfare.protocol.allocation.radio_limits import is_over_ceiling, radio_limits
 from airfare.protocol.allocation.reports import NO_LOAD, Reports
-from airfare.protocol.allocation.sharing import Sharing
+from airfare.protocol.allocation.thrift import ThriftySharing
 from airfare.protocol.allocation.zone import Zone
 from airfare.protocol.clock import Alarm, Clock
 from airfare.protocol.constants import MAX_LOAD, SLICE, SLICE_GAP_S
@@ -41,7 +41,7 @@ class Allocator:
     def __init__(self, clock: Clock, channel: int, policy: Policy, listener: AllocatorListener) -> None:
         self._clock, self._listener = clock, listener
         self._zone = Zone(clock, is_cable=channel > MAX_CHANNEL)
-        self._sharing = Sharing(self._zone, policy, self._may_rise)
+        self._sharing = ThriftySharing(self._zone, policy, self._may_rise)
         self._overloads = Overloads()
         self._reports = Reports(channel)
         self._alarm = Alarm(clock, self._plan)
@@ -99,9 +99,10 @@ class Allocator:
                 paths.pop(own, None)
             self._plan_after(c.SOON_S)
 
-    def rest(self, seconds: float) -> None:
+    def rest(self, seconds: float, is_thrifty: bool = False) -> None:
         """Spaces out prices and the sharing of upper layers. Cuts, starts and preemptions are not held back."""
         self._sharing.rest_s = seconds
+        self._sharing.set_thrift(is_thrifty)
 
     def wake(self) -> None:
         """A clearance may have risen."""
@@ -345,7 +346,8 @@ class Allocator:
         )
         # Its contact may still hold an obstacle of ours from an earlier tenure, for which the other zone waits in turn.
         is_owed = last is NO_RULING and facts.obstacle_elsewhere
-        if is_owed or ruling != last or reserved != facts.reserved or self._sharing.has_news(path):
+        is_news = ruling != last or reserved != facts.reserved or self._sharing.has_news(path)
+        if is_owed or (is_news and not self._sharing.may_put_off(path, ruling)):
             path.ruling = ruling._replace(price=path.price)
             self._listener.on_ruling(facts, path.ruling)
             self._zone.recount(path)

@@ -95,6 +95,7 @@ class Link:
 class Group:
     __slots__ = (
         "formed_at",
+        "headroom",
         "is_known",
         "is_seniors",
         "links",
@@ -111,6 +112,7 @@ class Group:
         self.is_known = False  # whether the airtime of all that its links hold is known
         self.load = NOTHING
         self.room = Room.WANTED
+        self.headroom = 0.0  # the airtime that thrifty plans leave free
         self.price = 0.0  # in utility per unit of airtime
         self.price_stands_until = -math.inf
         self.price_pace = 1.0  # the share of the usual step that its price last took, which is negative for a fall

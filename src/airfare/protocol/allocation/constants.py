@@ -99,6 +99,13 @@ TIE_BREAK = 0.02  # the most by which a stream's name favours it, as a share of 
 BARGAIN_S = 15.0  # the longest bargain, which leaves time for its dip before the promised 30 s
 BARGAIN_QUIET_S = 3.5  # it ends sooner if no toll has changed for this long, which is a round trip on a long path
 
+# Thrift, while processor time is short
+HEADROOM_DEVIATIONS = 5.0  # of one second's load. Fades last some ten seconds, and so go about this deep
+LEAST_HEADROOM = 0.04  # is added for starts, so that few of them wait for a cut
+HEADROOM_SHARE = 0.3  # but headroom takes at most this share of the airtime for upper layers
+THRIFTY_PERIOD_S = 2.0  # between surveys
+CORRECTED_PER_S = 0.002  # the share of the paths that surveys may raise. As many may be cut, and as many advised
+
 # Pacing
 SOON_S = 0.02  # the least gap between plans after a change that a base layer or a raise may be waiting for
 TICK_S = 0.2  # the same after other changes

@@ -23,11 +23,11 @@ def next_prices(groups: Collection[Group], paths: Collection[Path], is_still: bo
     """
     loads, bases = demand(paths, 1), demand(paths, math.inf)
     prices = [group.price for group in groups]
-    if any(prices) and max([loads[group] for group in groups]) < c.REFUSE_LIMIT:
+    if any(prices) and max([loads[group] + group.headroom for group in groups]) < c.REFUSE_LIMIT:
         at_a_discount = demand(paths, c.DISCOUNT)
-        if max([at_a_discount[group] for group in groups]) < c.PRICED_LOAD:
+        if max([at_a_discount[group] + group.headroom for group in groups]) < c.PRICED_LOAD:
             prices = [c.DISCOUNT * price for price in prices]
-    aims = [max(c.PRICED_LOAD, bases[group] + 0.01) for group in groups]
+    aims = [max(c.PRICED_LOAD - group.headroom, bases[group] + 0.01) for group in groups]
     errors = [math.log(min(max(loads[group] / aim, 0.6), math.e)) for group, aim in zip(groups, aims, strict=True)]
     rising = sum([error > 0 for error in errors])
     moving = sum([error > 0 or price > 0 for error, price in zip(errors, prices, strict=True)])

@@ -78,7 +78,7 @@ class Sharing:
         """Works out how much room each group has, and returns the paths of those in which that has changed."""
         changed = []
         for group in self._zone.groups:
-            room = _room_in(group, self._is_still)
+            room = self._room_in(group)
             is_seniors = group.has_another_planner() if room < Room.WANTED else group.is_seniors
             if is_seniors != group.is_seniors:
                 group.price = 0 if is_seniors else min([link.facts.saved_price for link in group.links])
@@ -189,6 +189,9 @@ class Sharing:
             self._zone.changed |= dict.fromkeys(filter(self._is_out_of_date, draft.paths))
         else:
             self._policy.plan(draft)
+
+    def _room_in(self, group: Group) -> Room:
+        return _room_in(group, self._is_still)
 
     def _is_out_of_date(self, path: Path) -> bool:
         return self.has_news(path) or (self.allowed(path), path.tolls) != (path.ruling.allowed, path.ruling.tolls)

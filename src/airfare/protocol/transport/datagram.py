@@ -60,9 +60,12 @@ class Keyring:
     def __init__(self, keys: Sequence[bytes]) -> None:
         self._macs = [blake2b(key=blake2b(key).digest(), digest_size=MAC_BYTES) for key in keys]
 
-    def seal(self, header: Header, body: bytes, with_epoch: bool = True, wire_format: int = FORMAT) -> bytes:
+    def seal(
+        self, header: Header, body: bytes, with_epoch: bool = True, wire_format: int = FORMAT, *, in_haste: bool = False
+    ) -> bytes:
+        """A body is sealed `in_haste` without compression, unless it needs that to fit."""
         first = wire_format << FLAG_BITS | (HAS_EPOCH if with_epoch else 0)
-        if len(body) > DEFLATE_BYTES and len(deflated := _deflate(body)) < len(body):
+        if len(body) > (ROOM if in_haste else DEFLATE_BYTES) and len(deflated := _deflate(body)) < len(body):
             first |= DEFLATED
             body = deflated
         epoch = EPOCH.pack(header.epoch)

@@ -13,6 +13,7 @@ COPY_AFTER = (1, 2, 3, 7, 13)  # when each copy follows, in units of COPY_GAP_S;
 class Transmitter:
     def __init__(self, tag: int, epoch: int, clock: Clock, keyring: Keyring, outputs: list[Output]) -> None:
         self.keyring = keyring
+        self.is_in_haste = False  # whether processor time is scarcer than airtime
         self.counter = 0  # of the last datagram
         self.polls = 0  # the number of the last poll
         self._tag, self._epoch, self._clock, self._outputs = tag, epoch, clock, outputs
@@ -36,7 +37,8 @@ class Transmitter:
         for body in bodies:
             self.counter = next_counter(self.counter, urgent)
             header = Header(self._tag, self._epoch, self.counter)
-            sends.append(Send(self.keyring.seal(header, body, with_epoch, wire_format), to, lazy))
+            datagram = self.keyring.seal(header, body, with_epoch, wire_format, in_haste=self.is_in_haste)
+            sends.append(Send(datagram, to, lazy))
         self._outputs += sends
         for gaps in COPY_AFTER[: copies - 1]:
             VitalAlarm(self._clock, lambda: self._outputs.extend(sends)).within(gaps * COPY_GAP_S)
