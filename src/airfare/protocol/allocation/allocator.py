@@ -99,9 +99,9 @@ class Allocator:
                 paths.pop(own, None)
             self._plan_after(c.SOON_S)
 
-    def rest(self, seconds: float, is_thrifty: bool = False) -> None:
+    def rest(self, seconds: float, is_thrifty: bool = False, is_overworked: bool = False) -> None:
         """Spaces out prices and the sharing of upper layers. Cuts, starts and preemptions are not held back."""
-        self._sharing.rest_s = seconds
+        self._sharing.rest_s, self._sharing.is_overworked = seconds, is_overworked
         self._sharing.set_thrift(is_thrifty)
 
     def wake(self) -> None:

@@ -104,6 +104,7 @@ HEADROOM_DEVIATIONS = 5.0  # of one second's load. Fades last some ten seconds, 
 LEAST_HEADROOM = 0.04  # is added for starts, so that few of them wait for a cut
 HEADROOM_SHARE = 0.3  # but headroom takes at most this share of the airtime for upper layers
 THRIFTY_PERIOD_S = 2.0  # between surveys
+FORESEEN_SURVEYS = 10  # a growth in the number of streams is expected to go on for this many
 CORRECTED_PER_S = 0.002  # the share of the paths that surveys may raise. As many may be cut, and as many advised
 
 # Pacing

@@ -23,6 +23,8 @@ class ThriftySharing(Sharing):
     """Unless `is_thrifty` is set, it is the ordinary `Sharing`, which also makes any cut that is still needed."""
 
     is_thrifty = False
+    is_overworked = False  # whether it is the steward itself that is short of time
+    _counted = _coming = 0  # the paths at the last survey, and how many more are expected from their growth
     _place = 0  # of the next path to be brought up to date
     _refreshed: Collection[Path] = ()  # the paths that the last survey has picked for that
 
@@ -42,10 +44,13 @@ class ThriftySharing(Sharing):
 
     def survey(self, now: float) -> None:
         if not self.is_thrifty:
+            self._counted = len(self._zone.paths)
             super().survey(now)
             return
         groups = [group for group in self._zone.groups if group.is_planned or group.price]
         all_paths = list(paths_in(groups))
+        growth, self._counted = len(self._zone.paths) - self._counted, len(self._zone.paths)
+        self._coming = max((self._coming + c.FORESEEN_SURVEYS * growth) // 2, 0)
         paths = [path for path in self._next_sample(all_paths) if path.ceiling]
         self.survey_at, self._is_still, self._shortlist = now + c.THRIFTY_PERIOD_S, False, {}
         for group in groups:
@@ -65,12 +70,14 @@ class ThriftySharing(Sharing):
                 if group.is_planned and group.load.planned > MAX_LOAD:
                     self._cut_deeply(group)
             for path in [path for path in self._zone.changed if not path.facts.sending]:
-                self._raise(path)
+                self._raise(path, rivals=self._coming if self.is_overworked else 0)
             self.rest_s, self._shared_at = c.THRIFTY_PERIOD_S, now  # so that the policy makes no plan
         super().plan(now, orders, waiting)
 
     def _room_in(self, group: Group) -> Room:
         """Each change of room concerns all of a group's paths, so it does not follow the fades back up."""
+        if self.is_overworked:
+            return Room.NONE
         room = super()._room_in(group)
         return min(room, group.room, Room.ASKED) if self.is_thrifty and room < Room.WANTED else room
 
@@ -90,13 +97,17 @@ class ThriftySharing(Sharing):
                 self._cut(cut, cut.target - surplus[cut])
                 self._raise(path)
 
-    def _raise(self, path: Path) -> bool:
-        """Raises a path toward the layers that are worth their price. Returns False if headroom keeps it from them."""
+    def _raise(self, path: Path, rivals: int = 0) -> bool:
+        """Raises a path toward the layers that are worth their price. Returns False if headroom keeps it from them.
+
+        It leaves equal shares of the free airtime for its `rivals`, or each of those starts would cost a cut.
+        """
         worth, kbps = _worthwhile(path), path.curve.kbps
         if worth <= path.target or not (path.is_planned and self._may_rise(path)):
             return True
         shares = [(group, share) for group, share in path.route.shares.items() if share and group.is_planned]
         room = min([(MAX_LOAD - group.headroom - group.load.planned) / share for group, share in shares], default=0)
+        room /= 1 + rivals
         layers = next((each for each in range(worth, path.target, -1) if kbps[each] - kbps[path.target] <= room), 0)
         if layers:
             self._set_target(path, layers)

@@ -102,7 +102,8 @@ class Steward:
         self._books.on_ruling(path, ruling)
 
     def on_planned(self) -> None:
-        self._allocator.rest(c.REST_TURNS * self._peers.pace.processor_gap_s, self._peers.pace.needs_thrift)
+        pace = self._peers.pace
+        self._allocator.rest(c.REST_TURNS * pace.processor_gap_s, pace.needs_thrift, pace.is_overworked)
         self._news.on_planned()
         self._check_alarm.within(self._check_s / 2)
         self._tidy_alarm.within(c.SEARCH_REVIEW_S)
