@@ -47,7 +47,8 @@ All had `--idle 1 --settle 2 --steady 6 --patience 10`, except as shown. [docs/h
 | then steady | share of a core; MB | 68-83%; 134-140 | 29-55%; 103 |
 | then `--churn 15` | share of a core; p99 | 89-100%; 1.6-5.8 s | 65-89%; 1.1-1.5 s |
 
-The stalls with the Linux radio have not been traced.
+The stalls with the Linux radio have not been traced. A profile of 1,200 streams on a whole core shows three scans of every stream, none of which thrift spaces out:
+`radio_limits` in each plan (12%), `uses` in each survey (4%), and `crossings` (3%).
 
 ## What bounds it
 
