@@ -14,13 +14,13 @@ def lower_limit(monkeypatch, name, value):
         monkeypatch.setattr(module, name, value)
 
 
-def watch_pulses(monkeypatch):
+def watch_pulses(monkeypatch, kind=Pulses):
     """Returns a dictionary that will hold the `Pulses` of each relay that starts from now on, by the relay's name."""
-    found, init = {}, Pulses.__init__
+    found, init = {}, kind.__init__
 
     def noting_init(pulses, peers, *more):
         init(pulses, peers, *more)
         found[peers.name] = pulses
 
-    monkeypatch.setattr(Pulses, "__init__", noting_init)
+    monkeypatch.setattr(kind, "__init__", noting_init)
     return found
