@@ -12,6 +12,7 @@ Hops take 150 to 170 ms unless the text says otherwise.
 | A stream that was rerouted round a dead link stalled for 10 s more (5 of 6 runs). | A laggard was named by its depth and tag, which the new route shared. | It is named by a digest of the way to it. |
 | A relay with steps of 1 s stalled a stream on another branch for 4 s. | It was still heard, so its old evidence went into the minimum for all routes of that length. | At a fork, old evidence makes a laggard too. |
 | A steward died as a link with only base layers faded three hops from it. The rival was cut after 2.8 to 3.4 s. | The guard waited a round trip before it doubted the steward. | It doubts at once, if rivals must give way and the hops are slow. |
+| At 50% loss a stream stalled in 7 runs of 60, and under the default core in none of 20. | Pulses no longer add datagrams, so a live neighbour seemed silent. | A lossy link with streams is probed twice as often. One run of 60 still stalls. |
 
 The default core passed the sweeps of starts after a power cut and of the fade. It too squeezes a start in beside a rerouted stream (2 of 4 runs), which is not mended.
 
