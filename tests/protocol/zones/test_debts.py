@@ -5,7 +5,7 @@ That stream runs h > a > b > c, and bc has room for only one or two base layers.
 
 import pytest
 
-from airfare_lab.scenario import Control, Crash, Restart
+from airfare_lab.scenario import Control, Crash, Hearing, Restart
 from tests.protocol.meshes import kept_promises, link, mesh, replies, start
 from tests.protocol.zones.relays import make_relay
 
@@ -40,3 +40,15 @@ def test_debts_end_early_on_links_that_carry_streams_both_ways(control):
     starts = start(0, "ch", "back"), start(11, "ac")
     *_, reply = after_a_power_cut(control, [link("bc", 1.7)], *starts, home_boots_at=10.5)
     assert (reply.result, reply.t < 11 + 8) == ("ok", True)
+
+
+@pytest.mark.old_core_bug("see journal/breaking-the-stewards.md")
+def test_no_rival_is_squeezed_in_beside_a_rerouted_stream(control):
+    wires = [link(ends, channel=n + 10) for n, ends in enumerate(["ha", "ab", "aw", "hv", "xr"])]
+    ways = link("qb", cost=3, channel=3), link("qc", ((0, 40), (5, 0)), channel=4)
+    power_cut = [
+        fault for relay in "habc" for fault in (Crash(10, relay), Restart(19 if relay == "h" else 10.5, relay))
+    ]
+    starts = start(0, "hc", "admitted"), start(0, "qc", "rerouted", priority=5), start(15, "xy", priority=5)
+    links, hears = [*wires, *ways, link("bc", 1.2), link("xy", 1.2)], (Hearing("c", "x", 1),)
+    kept_promises(mesh(links, *starts, *power_cut, hears=hears, reroute_s=8, control=control))
