@@ -91,6 +91,15 @@ def test_a_fade_preempts_by_rank_and_the_streams_resume_after_it():
     assert all(path.sending for path in paths)
 
 
+def test_a_part_of_a_pending_start_that_takes_no_rulings_evicts_nobody_in_a_fade():
+    bench, (old,) = running(3500, 1, ladder=FLAT)
+    new = bench.start("ab", FLAT, priority=9, held=1, sending=1, delay_s=5)
+    bench.start("ab", FLAT, terms=new.terms, held=1, sending=1, takes_rulings=False)
+    bench.link("ab", 1500)
+    bench.run(1)
+    assert old.sending
+
+
 def test_a_slight_overload_is_unsettled_during_its_grace_and_is_then_cut():
     bench, (path,) = running(4250, 1)
     link = bench.link("ab", 4100)

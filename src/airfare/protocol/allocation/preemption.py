@@ -59,8 +59,11 @@ def _takes_part(path: Path) -> bool:
 
 
 def _is_pending(path: Path, resumed_by: float) -> bool:
-    is_resuming = not path.facts.held and path.waits_since > resumed_by
-    return path.facts.takes_rulings and (is_resuming or path.facts.standing is Standing.APPLYING)
+    """A start is pending in all its parts for as long as news of it comes through any of them."""
+    facts = path.facts
+    if facts.standing is Standing.APPLYING:
+        return any(each.facts.takes_rulings and each.facts.terms == facts.terms for each in path.stream.paths)
+    return facts.takes_rulings and not facts.held and path.waits_since > resumed_by
 
 
 def _takes_room(path: Path) -> bool:
