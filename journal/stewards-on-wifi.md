@@ -45,11 +45,16 @@ Each figure is from one run, and covers the whole run. Only seed 3 was used to f
 | | stewards | 93% | 74 | 0.08% | 7.2% | 10.3 | 0.91 |
 | a busy evening with fades, and no crash | old | 97.8% | 60.7 | 0.07% | 8.3% | 7.7 | 0 |
 | | stewards, without the last change | 98.4% | 62.4 | 0.08% | 6.5% | 10.5 | 0.07 |
+| the same in a second village | old | 96.9% | 56.4 | 0.10% | 5.9% | 6.0 | 0 |
+| | stewards | 98.8% | 59.1 | 0.51% | 3.4% | 6.0 | 0 |
+
+On five small steady meshes, the two cores' utilities are within 1% of each other, and stewards use less control airtime on each.
 
 The aim of 98% beside a dead relay is missed. The wanted time includes streams to the dead relay itself, and the first starts, which come while the mesh is still booting.
 
 On seed 4, most outages come from one link whose receiver goes unheard for a second at a time. Why that happens more often with stewards is not known. They carry 29% more video there.
-In the evening, many of the extra switches are raises of young streams that are cut again within 1.5 s.
+Before the last change the figure was 0.36, but the fewer copies are not the cause: with all the copies on links it is 0.92.
+In the first evening, many of the extra switches are raises of young streams that are cut again within 1.5 s. The second evening's extra loss is in upper layers, and has not been traced.
 
 ## Three smaller findings
 
