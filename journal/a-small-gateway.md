@@ -2,7 +2,6 @@
 
 The aim was 3,000 streams at 50 starts a second on a sixth of a core, with 99% of starts within 2 s. **That is missed.** Under stewards,
 such a gateway starts 25 a second in about 2 s. At 50 it admits about 35 a second and the rest wait, where it used to stall every stream.
-With the Linux radio it can still stall them.
 
 ## The problem
 
@@ -47,7 +46,9 @@ All had `--idle 1 --settle 2 --steady 6 --patience 10`, except as shown. [docs/h
 | then steady | share of a core; MB | 68-83%; 134-140 | 29-55%; 103 |
 | then `--churn 15` | share of a core; p99 | 89-100%; 1.6-5.8 s | 65-89%; 1.1-1.5 s |
 
-The stalls with the Linux radio have not been traced. A profile of 1,200 streams on a whole core shows three scans of every stream, none of which thrift spaces out:
+The Linux row is flawed. The benchmark put its four links on channels 1 to 4, which overlap, so the base layers did not all fit, and it counts a preemption as a stall.
+Whether that explains those stalls was not traced. With separate channels, one run on a busy machine had none, and 1,852 streams running after 69 s.
+A profile of 1,200 streams on the overlapping channels shows three scans of every stream, none of which thrift spaces out:
 `radio_limits` in each plan (12%), `uses` in each survey (4%), and `crossings` (3%).
 
 ## What bounds it
