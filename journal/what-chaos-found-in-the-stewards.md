@@ -55,6 +55,19 @@ only while their datagrams are lost, and chaos lost datagrams only on links. A t
 have two rival zones that cannot hear each other's datagrams while starts arrive. The planted bug squeezes a start in in
 4 of the first 12 of those, and the real code in none of 57.
 
+## The result
+
+After all ten mends, on fresh seeds:
+
+| runs | wrong | only late | cut off after 60 s |
+| --- | --- | --- | --- |
+| 4,859 ordinary | 13 | 8 | 1 |
+| 553 aimed at stewards | 4 | 12 | 1 |
+
+None crashed, lost data, overloaded a group or squeezed a start in. Of the 17 that were wrong, 9 missed the optimum, 6
+had a request or a stall that outlasted the run's quiet time, one had a needless stall (44514), and one a needless
+preemption (44538). Their causes have not been found.
+
 ## What is left
 
 - Replacing calls for a newcomer's first era as well changed which of two stewards finished its roll first after a
