@@ -3,13 +3,29 @@
 import itertools
 import time
 
+from airfare.protocol.flows.messages import Ask, Wish
+from airfare.protocol.relay import HAS_STEWARDS
 from airfare.protocol.transport.feed import Urgency
-from airfare.protocol.transport.message import Topic
+from airfare.protocol.transport.message import Entry, Topic
 from airfare.protocol.transport.peers import Peers
-from airfare.protocol.wire import Pulse
+from airfare.protocol.wire import Pulse, Standing
+from airfare.protocol.zones.messages import Announcement, Hello, Letter, Remark
 
 numbers, began = itertools.count(1000), time.monotonic()
 ENTRIES_A_SECOND = 2000
+"""In each feed."""
+
+
+def forge(n: int) -> list[tuple[Topic, int, Entry]]:
+    """Returns an entry, with its topic and channel, for each feed that is flooded."""
+    if not HAS_STEWARDS:
+        return [(Topic.FLOWS, 36, Pulse(n, 0, 0, 0))]
+    announcement = Announcement(n, n, 36 if n % 4 == 1 else n, f"s{n}", (1, 1, n), (n,))
+    return [
+        (Topic.FLOWS, 0, Ask(n, n, 0, 0, Wish(Standing.APPLYING))),
+        (Topic.ZONES, 0, announcement if n % 2 else Hello(n, n, 0)),
+        (Topic.MAIL, 0, Letter(n, n, n, 1, Urgency.PROMPT, Remark.NONE, 0, 0, 0, 0, ())),
+    ]
 
 
 def flush(peers: Peers, flush=Peers.flush) -> None:
@@ -17,9 +33,10 @@ def flush(peers: Peers, flush=Peers.flush) -> None:
     owed, began = min(int((time.monotonic() - began) * ENTRIES_A_SECOND), 500), time.monotonic()
     for peer in peers:
         for n in itertools.islice(numbers, owed):
-            peer.lane(Topic.FLOWS, 36).feed.put(Pulse(n, 0, 0, 0), Urgency.PROMPT)
-            if n % 100 == 0:
-                peer.lane(Topic.FLOWS, n // 100).feed.put(Pulse(n, 0, 0, 0), Urgency.PROMPT)
+            for topic, channel, entry in forge(n):
+                peer.lane(topic, channel).feed.put(entry, Urgency.PROMPT)
+                if n % 100 == 0:
+                    peer.lane(topic, n // 100).feed.put(entry, Urgency.PROMPT)
     flush(peers)
 
 
