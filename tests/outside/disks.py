@@ -270,6 +270,28 @@ async def replicas_that_die_in_a_row(stage: Stage) -> None:
         await asyncio.sleep(8)
 
 
+@on(mesh(*(link("h" + neighbour) for neighbour in "vwxyz")))
+async def quorums_of_five_replicas(stage: Stage) -> None:
+    """A change needs two replicas, and a restart needs all but one."""
+    stream = await stage.admit("s", "h", "z", NEWS)
+    await asyncio.sleep(10)
+    replicas = (await stage.clients.look("h", "status")).answer["replicas"]
+    stage.observe(len(replicas) == 5, f"the run proves nothing, since the replicas are {replicas}")
+    async with stage.saboteur.dead(list("vwxy")):
+        cap = stage.meanwhile(stage.cap(stream, 2000))
+        await asyncio.sleep(5)
+        stage.observe(not cap.done(), "a cap was answered with one replica of five")
+    await cap
+    await asyncio.sleep(8)
+    async with stage.saboteur.dead(list("vwx")):
+        with stage.expecting([stream], "active"), stage.within(2, "a cap with two replicas of five"):
+            await stage.cap(stream, 1000)
+    await asyncio.sleep(REPLACES_A_REPLICA_S)
+    async with stage.saboteur.dead(["y"]):
+        await stage.saboteur.crash(list("hvwxz"), 1)
+        await stage.expect_active([stream], after_s=RESUME_S, for_s=15)
+
+
 async def health(stage: Stage, relay: str) -> int:
     async with web.opened(stage.mesh.ports[relay], "GET", "/healthz") as (status, _):
         return status

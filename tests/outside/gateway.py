@@ -72,6 +72,17 @@ async def household_at_a_gate(stage: Stage) -> None:
             expect_rate(stage, flow.kbps(*await span(stage, 0, 16)), NEARLY * 1500, math.inf, "a refused household")
 
 
+@on(mesh(*chain("abc", 20), **QUICK_HOPS))
+async def quick_transfers_at_a_gate(stage: Stage) -> None:
+    """A household fetches a segment every 2 s. It gets a stream only once each takes over half a second."""
+    await _open_the_gate(stage)
+    takes_s = 0.2
+    async with flowing(stage, "ac", 6000, lambda: {0: 4000} if stage.now() % 2 < takes_s else {}, household=1):
+        stage.observe(await _seconds_until(stage, True, 15) >= 15, "quick transfers got a household a stream")
+        takes_s = 1
+        stage.in_time(await _seconds_until(stage, True, 20), 10 + 1, "four slow transfers, and the start,")
+
+
 @on(mesh(link("ab", 20), link("bc", 6), **QUICK_HOPS))
 async def downloads_on_a_full_mesh(stage: Stage) -> None:
     """Six households download. A call and a viewer come, who leaves them nothing to bid for. Then the path breaks."""
