@@ -53,6 +53,21 @@ older ones use older names, and their figures are of the commits that they name.
 | [swapping-only-verified-segments](swapping-only-verified-segments.md) | How can the origin steer players and never show a wrong picture? | It verifies both cuts of each swapped segment. |
 | [checking-the-origin](checking-the-origin.md) | Did it still show one? | Yes, at late key frames and rotations, which are mended. |
 | [tests-in-tiers](tests-in-tiers.md) | What can a newcomer run on two cores? | Two of three tiers. |
+| [stewards](stewards.md) | Can one relay read a neighbourhood's facts, and fail safely? | Yes, if each zone only adds a permit, and a steward calls the roll. |
+| [checking-the-stewards](checking-the-stewards.md) | Do their rules of safety hold in every order of events? | Within the models' bounds, after 14 counterexamples. |
+| [the-cost-of-stewards](the-cost-of-stewards.md) | What do they cost, and what bounds it? | Heartbeats, mostly. |
+| [faults-aimed-at-stewards](faults-aimed-at-stewards.md) | How does chaos find a steward's worst moments? | By ambushes, in a range of seeds of their own. |
+| [what-chaos-found-in-the-stewards](what-chaos-found-in-the-stewards.md) | What did it find? | See its list. |
+| [breaking-the-stewards](breaking-the-stewards.md) | What did chaos and the models miss? | See its list. |
+| [stewards-on-wifi](stewards-on-wifi.md) | Why did they swamp a lossy village? | Elections and routes chased every loss. They are damped. |
+| [tests-across-the-two-cores](tests-across-the-two-cores.md) | What did ported tests stop seeing? | Slow plans, among others. |
+| [finishing-the-ledger](finishing-the-ledger.md) | What was still lost or wrong? | A stop at the upgrade, and five answers. |
+| [what-a-home-costs](what-a-home-costs.md) | What does a busy home spend its time on? | Requests, syncs and the collector, now in batches. |
+| [the-enforcer-by-netlink](the-enforcer-by-netlink.md) | How soon can a grant reach the kernel? | In about a millisecond. |
+| [an-idle-roof-and-a-hub](an-idle-roof-and-a-hub.md) | Why was an idle relay busy? | It woke too often. |
+| [fences-and-lanes](fences-and-lanes.md) | How are downloads kept from base layers before they do harm? | By a fence at each radio, and a queue for each household. |
+| [five-holes-in-the-shaper](five-holes-in-the-shaper.md) | Where did those fences leak? | At a first stream and at slow links, among others. |
+| [five-wrong-answers-at-the-edges](five-wrong-answers-at-the-edges.md) | What was still wrong in routes, channels and the origin? | See its list. |
 | [changed-tests-of-2.0](changed-tests-of-2.0.md) | Which fault tests changed, and are they as strict? | See its verdicts. |
 
 The entries below that describe the ledger, silent neighbours, the gate's light rate or the origin's guesses are replaced by these. [The changes of 1.1.0](the-changes-of-1.1.0.md) lists what that version mended.
