@@ -43,6 +43,7 @@ class _Tenure:
     permit: Permit | None = None
     usable: list[Permit] = field(default_factory=list)  # the last that the contact has seen, and all later ones
     is_spent: bool = False  # the sender has stopped since, and one of the stamps is gone, so no permit can be used
+    has_promised: bool = False  # a lead has passed on a permit, so the contact would pass on a renewed one
 
     @property
     def inherited(self) -> int:
@@ -244,8 +245,9 @@ class Books:
         path.held = _held(record)
         path.standing = _cut_off(lead.standing) if chief.is_spent else lead.standing
         path.sending, path.want = min(lead.layers, path.held), min(lead.want, top)
+        chief.has_promised |= lead.promise > 0
         if not (path.takes_rulings or lead.standing or lead.obstacle):  # Its home has probably admitted it since.
-            path.sending = max(path.sending, min(path.held, lead.promise, 1))
+            path.sending = max(path.sending, min(path.held, int(chief.has_promised)))
         path.allowed_elsewhere, path.tolls = lead.allowed, lead.tolls[: top - 1]
         path.obstacle_elsewhere = Obstacle.BROKEN if chief.is_spent else lead.obstacle
         path.rent = 0 if lead.rent == FREE else from_log_scale(lead.rent)
