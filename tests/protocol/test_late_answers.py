@@ -18,9 +18,6 @@ from tests.protocol.meshes import link, mesh, replies, start
 late = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/late-answers-to-starts.md")
 
 
-OLD_AND_LATE = pytest.mark.old_core_bug("a request waits for a restarted relay: journal/bugs/silent-neighbours.md")
-
-
 def backbone(relays):
     """Each link is a group of its own."""
     return [link(ends, channel=n + 1) for n, ends in enumerate(pairwise(relays))]
@@ -82,13 +79,13 @@ def check_outages(seeds):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seeds", [[3], pytest.param([1, 2], marks=OLD_AND_LATE)], ids=str)
+@pytest.mark.parametrize("seeds", [[3], [1, 2]], ids=str)
 def test_a_start_that_was_first_sent_in_an_outage_is_answered_in_time(seeds):
     check_outages(seeds)
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seeds", [[911305654], [3], pytest.param([1, 2], marks=OLD_AND_LATE)], ids=str)
+@pytest.mark.parametrize("seeds", [[911305654], [3], [1, 2]], ids=str)
 def test_a_start_is_answered_in_time_although_its_sender_does_not_say_how_long_it_has_waited(seeds, monkeypatch):
     monkeypatch.setattr("airfare_lab.simulator.driver.replace", lambda request, **_: request)
     check_outages(seeds)

@@ -254,11 +254,8 @@ def with_long_steps(step_s, *events, until_s=40, duration_s=40):
     return Simulation(scenario, Hazards(processors=(slow,)))
 
 
-IS_REFUSED = pytest.mark.old_core_bug("a start that fits is refused across a relay whose steps take 5 s")
-
-
 @pytest.mark.slow
-@pytest.mark.parametrize("step_s", [1, 1.2, 2.5, pytest.param(5, marks=IS_REFUSED)])
+@pytest.mark.parametrize("step_s", [1, 1.2, 2.5, 5])
 def test_a_relay_whose_steps_outlast_a_timeout_refuses_no_start_and_carries_all_streams_once_it_can(step_s):
     simulation = with_long_steps(step_s, start(45, "ac", "late", "tiny"), until_s=70, duration_s=90)
     simulation.run_until(80)
