@@ -31,6 +31,7 @@ class WatchedRelay(Relay):
         self._polls += 1
         self.uses()
         self.awake_time(now)
+        assert self.rests_until <= max(self.deadline, now), f"{self.name} would rest past its own deadline"
         has_work_left = self.deadline <= now  # so its tables may be half changed
         if has_work_left or self._polls % POLLS_PER_LISTING == 0:
             self._read_as_the_api_does()
@@ -55,6 +56,7 @@ class WatchedRelay(Relay):
         sessions = self.sessions(partial=self.ready) or []
         status = self.status()
         assert "malformed" not in status.dropped, f"{self.name} cannot read what a neighbour wrote"
-        msgspec.json.encode([status, sessions, self.is_behind, self.is_starved, self.price_total])
+        msgspec.json.encode([status, sessions, self.is_behind, self.is_starved, self.price_total, self.stream_counts])
         for name in [*(session.stream.name for session in sessions), *self.in_doubt]:
             msgspec.json.encode([self.session(name), self.stream(name), self.suspected_since(name)])
+            self.step_kbps(name)
