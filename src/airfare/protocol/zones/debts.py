@@ -108,9 +108,9 @@ class Debts:
 
         A sum alone would not show that, since the flows that have come may be new ones.
         """
-        _, owed = self.owed_on_link_to(peer) or (0, 0)
-        if (theirs := self._heard.get(peer)) is None:
-            return 0 if owed or not self._is_disk_confirmed else MAX_HOPS
+        onward, owed = self.owed_on_link_to(peer) or (0, 0)
+        if (theirs := self._heard.get(peer)) is None:  # Seats on a link that is down have no size but our debt.
+            return 0 if owed or onward or not self._is_disk_confirmed else MAX_HOPS
         has_all_that_was_sent = self._present.get(peer.name, (0, 0))[1] >= theirs.sent_kbps - 1e-6
         if max(theirs.memory, self.memory) is Memory.NONE or not has_all_that_was_sent:
             return 0
@@ -121,10 +121,16 @@ class Debts:
         """Whether it has all the seats that our neighbours have saved, and so would name any relay that we await."""
         return self.memory is Memory.SAVED and bool(self._heard) and not self._has_old_disk
 
+    @property
+    def _has_met_all(self) -> bool:
+        """Whether the radios have found every neighbour with which we had streams."""
+        awaited = {name for name, kbps in self._owed.items() if any(kbps)} - {OWN_HOME}
+        return bool(self._told) and awaited <= {peer.name for peer in self._told}
+
     def _check_for_repayment(self) -> None:
         """The debts end early once no more streams can come back."""
         hops, had_none_of_its_own = 0, OWN_HOME not in self._owed and self._is_disk_confirmed
-        if self._told and not self._stranded and (had_none_of_its_own or self.home_has_opened_all()):
+        if self._has_met_all and not self._stranded and (had_none_of_its_own or self.home_has_opened_all()):
             hops = 1 + min(map(self._complete_hops_behind, self._told))
         if self._clock.now < self._lapses_at and hops <= MAX_HOPS:
             if hops != self._complete_hops:
