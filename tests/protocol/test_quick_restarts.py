@@ -40,3 +40,8 @@ def most_kbps_together(where, down_s):
 @pytest.mark.parametrize("where", WHERE)
 def test_the_air_of_a_stream_is_not_given_away_before_its_sender_has_stalled(where, down_s):
     assert most_kbps_together(where, down_s) == 6500
+
+
+@pytest.mark.slow
+def test_a_rival_that_hears_only_the_receiver_waits_for_the_stall_however_short_the_restart():
+    assert {most_kbps_together("beside its receiver", n / 50) for n in range(1, 21)} == {6500}
