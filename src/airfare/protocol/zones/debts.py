@@ -5,6 +5,7 @@ have had time to come back. The streams that it has meanwhile may be others, so 
 If the relay at the other end remembers more, its figure replaces that.
 """
 
+from collections import Counter
 from collections.abc import Callable
 from typing import TypeAlias
 
@@ -45,7 +46,8 @@ class Debts:
         self._heard: dict[Peer, LinkSeats] = {}
         self._told: dict[Peer, None] = {}  # the partners that have been told that we have forgotten
         self._lowering = Alarm(clock, self._lower)
-        self._stranded = 0  # the flows that have no link to go on by
+        self._stranded: Counter[tuple[str, str]] = Counter()  # by home and stream, the flows with no link to go on by
+        self._forwarded: Counter[tuple[str, str]] = Counter()  # and the others. Both are kept only while we owe
         self._has_old_disk = False
         self._complete_hops = 0  # as in `LinkSeats`
         self._clock, self._lapses_at = clock, clock.now + OWED_S
@@ -89,7 +91,9 @@ class Debts:
 
     def count(self, flow: Flow, sign: int) -> None:
         """Adds a flow's base layer to its links, or takes it off."""
-        self._stranded += 0 if flow.target or flow.is_last_relay else sign
+        if self.memory is not Memory.WHOLE:
+            flows = self._forwarded if flow.target or flow.is_last_relay else self._stranded
+            flows[flow.terms.stream] += sign
         for way, peer in enumerate((flow.target, flow.sender)):
             if peer or way:
                 name = peer.name if peer else OWN_HOME
@@ -130,7 +134,8 @@ class Debts:
     def _check_for_repayment(self) -> None:
         """The debts end early once no more streams can come back."""
         hops, had_none_of_its_own = 0, OWN_HOME not in self._owed and self._is_disk_confirmed
-        if self._has_met_all and not self._stranded and (had_none_of_its_own or self.home_has_opened_all()):
+        is_stranded = any(not self._forwarded[stream] for stream in +self._stranded)
+        if self._has_met_all and not is_stranded and (had_none_of_its_own or self.home_has_opened_all()):
             hops = 1 + min(map(self._complete_hops_behind, self._told))
         if self._clock.now < self._lapses_at and hops <= MAX_HOPS:
             if hops != self._complete_hops:
