@@ -54,6 +54,8 @@ older ones use older names, and their figures are of the commits that they name.
 | [checking-the-origin](checking-the-origin.md) | Did it still show one? | Yes, at late key frames and rotations, which are mended. |
 | [tests-in-tiers](tests-in-tiers.md) | What can a newcomer run on two cores? | Two of three tiers. |
 | [stewards](stewards.md) | Can one relay read a neighbourhood's facts, and fail safely? | Yes, if each zone only adds a permit, and a steward calls the roll. |
+| [what-a-steward-decides](what-a-steward-decides.md) | How does a steward share its zone's airtime? | By prices, a planner and a short search. Each one's gain is measured. |
+| [a-small-gateway](a-small-gateway.md) | What can a sixth of a core start? | 25 streams a second, with stewards. |
 | [checking-the-stewards](checking-the-stewards.md) | Do their rules of safety hold in every order of events? | Within the models' bounds, after 14 counterexamples. |
 | [the-cost-of-stewards](the-cost-of-stewards.md) | What do they cost, and what bounds it? | Heartbeats, mostly. |
 | [faults-aimed-at-stewards](faults-aimed-at-stewards.md) | How does chaos find a steward's worst moments? | By ambushes, in a range of seeds of their own. |

@@ -65,3 +65,35 @@ A second reader went through the changes that the first ones had made, and found
 Those last restorations, the mark on the ring's backlog, the spawning of chaos's workers and [one more command that a restarted enforcer may run](bugs/a-cap-leaked-at-a-slow-restart.md) came after the second reading.
 
 The origin's deleted files and three of the gate's were compared mostly by their tests' names.
+
+## With the stewards' core
+
+[Another entry](tests-across-the-two-cores.md) reviews the tests that were ported, and [a third](breaking-the-stewards.md) those of pulses. These changed too.
+
+| change | verdict |
+| --- | --- |
+| The ledger checker's power cut leaves one replica of five dead, where it left two. | Milder. It is the price of committing on two replicas again, as 1.1.0 did. A new check of sudden deaths holds the gain. |
+| A starved home's steps went from 0.2 to 0.4 s, after it had failed. | **Not allowed,** and undone. Both now run and pass. Seven tests of pulses that had stopped checking the default core are back. |
+| The gate's flood of forged sources comes in batches. | A new workload, since the gate no longer counted the old one. It still has to fill the table. |
+| The test of a suspected path kills four relays in a row, where it killed one. | Stewards suspect a path only when its lease runs short. Not reviewed. |
+| The test of a duplex cable waits for the download's own stream before it measures. | Its window spanned a dip at the change of stream, which is a known issue. Not reviewed. |
+| **A backlog's limit of 25 s is an expected failure of the default core at seed 16,** where it passed. | A regression, from 18 to 29 s. Stewards pass. Not reviewed. |
+| Three expected failures of late or refused starts, and two saved backlogs, now pass. | By a change of timing, and not by a mend. Not reviewed. |
+
+### What the transport's economies did to the default core
+
+Acknowledgements and lazy changes now ride on heartbeats, and a first meeting uses fewer copies. That was meant for stewards, but both cores share the transport. We tried taking each part back for the default core.
+
+| taken back | the last start of four backlogs, s | overloads in 20 quick restarts | stalls in 24 runs of five starved relays |
+| --- | --- | --- | --- |
+| at `6bd3692e`, before all of them | 24, 7, 18, 12 | 1 (2 at `938e6bbb`) | none in 12, just before them |
+| nothing | 24, 9, **29**, 12 | 9 | 9 |
+| patient acknowledgements | 24, 7, 29, 10 | 6 | 8 |
+| riding along | 24, 7, 18, 9 | 2 | 16 |
+| both ([the patch](experiments/prompt-lanes-beside-an-advertisement.patch)) | 24, 7, 18, 12 | 8 | 11 |
+| the thrifty first meeting | 24, 7, 18, 12 | 2 | 8 |
+| all three | 24, 7, 19, **27** | 1 | 12 |
+
+The patch mended the backlog, and broke three other fault tests. So these waits are a lottery of timing, and picking a winning row would mend nothing. We took nothing back.
+The overloads had a cause of their own: a rival that heard only the receiver of the restarted relay's link had no reason to wait for the stall. It now raises no upper layer for 1.6 s after a link in use vanishes, and none of the 20 overloads.
+The stalls are a regression that none of these parts explains, and they are not mended.

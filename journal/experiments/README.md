@@ -59,3 +59,4 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 | `real-setups/` | real meshes' routing, in namespaces | [thirteen-real-setups](../thirteen-real-setups.md) |
 | `cues/` | the scripts that turned saved runs into scenarios | [faults-with-cues](../faults-with-cues.md) |
 | `outside-in-six-parts/` | a pass of the outside runs in six parts | [independent-check](../independent-check.md) |
+| `prompt-lanes-beside-an-advertisement.patch` | two economies of the transport, taken back for the default core | [changed-tests-of-2.0](../changed-tests-of-2.0.md) |

@@ -114,7 +114,7 @@ def _with_log_utility(terms: Terms) -> Terms:
 
 RIVALS: dict[str, Callable[[], Policy]] = {
     "airfare": Policy,
-    "no-search": WithoutDeals,
+    "no-deals": WithoutDeals,
     "prices-alone": PricesAlone,
     "no-choice": WithoutChoice,
     "no-prices": WithoutPrices,

@@ -112,7 +112,7 @@ def _kbps(path: Path, more: int) -> float:
 
 RIVALS: dict[str, Callable[[], Policy]] = {
     "airfare": Policy,
-    "no-search": WithoutSearch,
+    "no-deals": WithoutSearch,
     "prices-alone": PricesAlone,
     "no-choice": WithoutChoice,
     "no-prices": WithoutPrices,
