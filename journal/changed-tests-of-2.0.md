@@ -78,6 +78,7 @@ The origin's deleted files and three of the gate's were compared mostly by their
 | The test of a suspected path kills four relays in a row, where it killed one. | Stewards suspect a path only when its lease runs short. Not reviewed. |
 | The test of a duplex cable waits for the download's own stream before it measures. | Its window spanned a dip at the change of stream, which is a known issue. Not reviewed. |
 | **A backlog's limit of 25 s is an expected failure of the default core at seed 16,** where it passed. | A regression, from 18 to 29 s. Stewards pass. Not reviewed. |
+| Five cases that the default core passes are expected failures with stewards. | They are [known issues](../docs/known-issues.md#the-stewards-core), to be mended before that core ships. |
 | Three expected failures of late or refused starts, and a saved backlog, now pass. | By a change of timing, and not by a mend. Not reviewed. |
 
 ### What the transport's economies did to the default core

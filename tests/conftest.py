@@ -9,7 +9,8 @@ collect_ignore = ["protocol/old_core"] if HAS_STEWARDS else []
 
 def pytest_itemcollected(item: pytest.Item) -> None:
     if bug := item.get_closest_marker("stewards_bug" if HAS_STEWARDS else "old_core_bug"):
-        item.add_marker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=bug.args[0]))
+        raises = bug.kwargs.get("raises", AssertionError)
+        item.add_marker(pytest.mark.xfail(strict=True, raises=raises, reason=bug.args[0]))
 
 
 def pytest_collection_finish() -> None:
