@@ -77,9 +77,10 @@ The origin's deleted files and three of the gate's were compared mostly by their
 | The gate's flood of forged sources comes in batches. | A new workload, since the gate no longer counted the old one. It still has to fill the table. |
 | The test of a suspected path kills four relays in a row, where it killed one. | Stewards suspect a path only when its lease runs short. Not reviewed. |
 | The test of a duplex cable waits for the download's own stream before it measures. | Its window spanned a dip at the change of stream, which is a known issue. Not reviewed. |
-| **A backlog's limit of 25 s is an expected failure of the default core at seed 16,** where it passed. | A regression, from 18 to 29 s. Stewards pass. Not reviewed. |
+| **A start after an outage is an expected failure of the default core at seed 911305654,** where it passed. | One start is answered 23 s after it was first sent, and stewards pass that seed. Which seeds are late shifts with any timing. Not reviewed. |
+| A chain of preempted streams, and a refused start whose guard fell silent, passed with stewards for a while. | They are expected failures on both cores again. |
 | Five cases that the default core passes are expected failures with stewards. | They are [known issues](../docs/known-issues.md#the-stewards-core), to be mended before that core ships. |
-| Three expected failures of late or refused starts, and a saved backlog, now pass. | By a change of timing, and not by a mend. Not reviewed. |
+| Three expected failures of late or refused starts, and two saved backlogs, now pass. | By a change of timing, and not by a mend. Not reviewed. |
 
 ### What the transport's economies did to the default core
 
@@ -97,4 +98,5 @@ Acknowledgements and lazy changes now ride on heartbeats, and a first meeting us
 
 The patch mended the backlog, and broke three other fault tests. So these waits are a lottery of timing, and picking a winning row would mend nothing. We took nothing back.
 The overloads had a cause of their own: a rival that heard only the receiver of the restarted relay's link had no reason to wait for the stall. It now raises no upper layer for 1.6 s after a link in use vanishes, and none of the 20 overloads.
-The stalls are a regression that none of these parts explains, and they are not mended.
+At 50% loss, a stream stalled in 5 runs of 40 at `6bd3692e`, and later in 1, which was the test's seed. Probing such a link twice as often left none. That also happened to bring the backlog of 29 s under its limit, and made one start after an outage late.
+The stalls of starved relays are a regression that none of these parts explains, and they are not mended.

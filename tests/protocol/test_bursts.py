@@ -64,11 +64,8 @@ def test_no_order_of_a_backlog_of_short_streams_keeps_a_start_waiting_for_long()
         play_a_backlog(seed)
 
 
-WAITS_29_S = pytest.mark.old_core_bug("see journal/bugs/streams-counted-twice.md")
-
-
 @pytest.mark.slow
-@pytest.mark.parametrize("seed", [7, 15, pytest.param(16, marks=WAITS_29_S), 20])
+@pytest.mark.parametrize("seed", [7, 15, 16, 20])
 def test_a_backlog_of_short_streams_keeps_no_start_waiting_for_over_25_s(seed):
     rng = Random(seed)
     links = [link(ends, rng.choice([3, 4, 6])) for ends in pairwise(RELAYS)]
