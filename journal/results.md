@@ -1,5 +1,37 @@
 # Results
 
+## With two cores
+
+[The stewards' core](stewards.md) stands beside the old one, which is still the default.
+
+**A reference evening on 600 real relays,** with stewards at `8a8a40b1`, alternately with `938e6bbb`, on 32 quiet cores. Each cell has seeds 8201, 8202 and 8203. The host was busy in the last run of `938e6bbb`. No promise was broken, and all viewing time was served.
+
+| | `938e6bbb` | stewards | target |
+| --- | --- | --- | --- |
+| picture | 0.964, 0.958, 0.961 | 0.984, 0.982, 0.982 | 0.975 |
+| switches that a viewer sees in a minute | 2.13, 2.30, 2.32 | 1.80, 1.67, 1.85 | 2.0 |
+| median start, s | 2.35, 2.30, 2.25 | 2.23, 2.28, 2.24 | 2.0 |
+| slowest 1% of starts, s | 4.04, 3.75, 3.92 | 4.16, 3.67, 3.95 | 3.6 |
+| reaction to a fade, s | 1.3, 1.3, 1.3 | 1.65, 1.45, 1.35 | 1.6 |
+| share of time overfull | 0.0005, 0.0003, 0.0006 | 0.0022, 0.0017, 0.0019 | 0.005 |
+| the mean relay's processor, % | 1.81, 1.90, 1.82 | 0.64, 0.63, 0.57 | 0.4 |
+| the busiest relay's, % | 14.1, 17.7, 19.1 | 7.5, 8.7, 7.6 | 4 |
+| the mean relay's control traffic, kbps | 11.8, 13.3, 12.4 | 5.3, 5.7, 5.1 | 3 |
+| its syncs a minute | 27.9, 28.6, 28.0 | 10.0, 11.0, 10.4 | 6 |
+
+| check | result |
+| --- | --- |
+| [`thousand` and `peak` on real relays](the-cost-of-stewards.md), one run each, with stewards | Pictures of 0.960 and 0.978. |
+| [Fresh chaos](what-chaos-found-in-the-stewards.md), with stewards | Of 5,412 runs, 17 were wrong and 20 late. The last mends came after them. The default core had no fresh sweep. |
+| [A gateway on a sixth of a core](a-small-gateway.md), with stewards | 25 starts a second are answered in time. The aim is 50. |
+| `make players`, at `6bd3692e`, in four groups side by side | 57 of 66 pass. Shaka fails the outage and live hls.js the blackout, at each round trip, and live VLC fails the fade three times. The groups shared a folder, so only those at 0.6 s were compared with nginx. That excused all there but VLC on live DASH. |
+
+| lines of source | `938e6bbb` | now | aim |
+| --- | --- | --- | --- |
+| all | 48,963 | 62,500 | 43,000 |
+| `protocol`, with 9,100 of the old core and 8,100 of the new | 19,098 | 27,000 | 13,000 |
+| the ledger | 2,777 | 2,600 | 1,200 |
+
 ## Toward 2.0
 
 The ledger, the handling of silent neighbours, the gate's limits and the origin's guesses are replaced. The core that shares the air is not, so the evening is as it was. Figures are of `99679b0f` unless they name a commit.
