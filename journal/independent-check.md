@@ -91,6 +91,28 @@ This table is of the ninth round. [The list of promises](../docs/promise-list.md
 | The library drops older grants | not checked | these clients are their own; what they are sent is checked |
 | Changes of hearing, jumping clocks, over 5% loss, 1,000 relays, bounded tables, 4,096 followers, forgetting after ten minutes or 512 sessions | not checked | left to chaos, the benchmarks and the other tests |
 
+## Both cores
+
+The machine was shared, and far too full: the load average reached 275 on 32 cores, and clients ran up to 3.7 s late. So the late runs show little, and the two rows cannot be compared.
+
+| core | commit, seed | kept | only late | wrong | no verdict |
+| --- | --- | --- | --- | --- | --- |
+| default | `4aa1b04b`, 672927 | 111 | 56 | 14 | 1: `rolling-upgrade` ran out of its 440 s |
+| stewards, on 6 to 9 cores | `cbbd58c1` and `d2576b98`, 794692 | 114 | 47 | 11 | 10 were not played to their end, for lack of time |
+
+Both were wrong in the five runs of proved limits that the next section lists, and in `more-requests-than-a-relay-takes` (203 and 205 MB, where it allows 200). None of the following has been traced or mended.
+
+| core | runs | what was wrong |
+| --- | --- | --- |
+| default | `starts-in-long-losses-with-a-way-round` | In two of nine copies, a guard did not learn of its silent rival's link by the way round, and squeezed starts in after 43 s. Those relays were not starved. A second play was kept, so it depends on timing. |
+| default | `bad-air` | A start that no longer fitted was admitted 3.8 s after a fade. |
+| default | `any-fault`, `any-fault-rerouted` | Rates rose in a group that fades had overloaded 2 to 4 s before. |
+| default | `slow-processors`, `unwritable-rerouted` | A start on a whole route was refused as unreachable. |
+| default | `flood-of-marked-packets`, `household-at-a-gate` | Rates were too low. Both were kept in a second play on quieter cores. The check's own sender falls short when it is held up. |
+| stewards | `lost-disks-and-new-names`, `faults-that-overlap` | A stream that fitted, at 92.6% and at 95.0%, was preempted about 2 s after a neighbour's restart. The causes gave base loads of 219% and 135%, so seats may be counted twice. |
+| stewards | `lost-datagrams`, `any-fault-rerouted` | Starts on whole routes were refused as unreachable. |
+| stewards | `eighty-streams-through-a-fade` | Stalls left the link underused. Both cores then failed so side by side on full cores. |
+
 ## The runs of 2.0
 
 The ledger, the API, the handling of silent neighbours and the identifiers had been replaced, and an author had changed the judge. A reader who wrote none of that played the runs again.
