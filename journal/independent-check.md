@@ -100,11 +100,11 @@ The machine was shared, and far too full: the load average reached 275 on 32 cor
 | default | `4aa1b04b`, 672927 | 111 | 56 | 14 | 1: `rolling-upgrade` ran out of its 440 s |
 | stewards, on 6 to 9 cores | `cbbd58c1` and `d2576b98`, 794692 | 114 | 47 | 11 | 10 were not played to their end, for lack of time |
 
-Both were wrong in the five runs of proved limits that the next section lists, and in `more-requests-than-a-relay-takes` (203 and 205 MB, where it allows 200). None of the following has been traced or mended.
+Both were wrong in the five runs of proved limits that the next section lists, and in `more-requests-than-a-relay-takes` (203 and 205 MB, where it allows 200). Only the first of the following has been traced.
 
 | core | runs | what was wrong |
 | --- | --- | --- |
-| default | `starts-in-long-losses-with-a-way-round` | In two of nine copies, a guard did not learn of its silent rival's link by the way round, and squeezed starts in after 43 s. Those relays were not starved. A second play was kept, so it depends on timing. |
+| default | `starts-in-long-losses-with-a-way-round` | In two of nine copies, a guard did not learn of its silent rival's link by the way round, and squeezed starts in after 43 s. A second play was kept. The relay at the far end had been starved just before, and an idle relay does not say that it has recovered, so floods spared it for good. A flood now asks such a relay (`test_once_starved.py`). That mend has run only in the simulator. |
 | default | `bad-air` | A start that no longer fitted was admitted 3.8 s after a fade. |
 | default | `any-fault`, `any-fault-rerouted` | Rates rose in a group that fades had overloaded 2 to 4 s before. |
 | default | `slow-processors`, `unwritable-rerouted` | A start on a whole route was refused as unreachable. |

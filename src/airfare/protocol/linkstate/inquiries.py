@@ -28,6 +28,7 @@ def send_inquiry(peers: Peers, inquiry: Inquiry, may_flood: bool = True) -> None
     """Sends it along its route, or else to everybody. Whoever passes it on gives it to the silent relay too.
 
     A flood spares the relays that are starved of processor time. They fall silent, which would cause more floods.
+    An idle one does not tell us when it has recovered, so we ask it, for the next flood.
     """
     been = {inquiry.asker, *inquiry.via}
     if not inquiry.via:
@@ -36,8 +37,12 @@ def send_inquiry(peers: Peers, inquiry: Inquiry, may_flood: bool = True) -> None
         _post(peers, inquiry.route[len(inquiry.via)], inquiry)
     elif not may_flood:
         _post(peers, inquiry.about, inquiry)
-    elif others := [peer for peer in peers if peer.reachable and peer.tag not in been and not _is_starved(peer)]:
-        peers.send(others, (), [inquiry], Urgency(inquiry.urgency))
+    else:
+        onward = [peer for peer in peers if peer.reachable and peer.tag not in been]
+        for peer in filter(_is_starved, onward):
+            peer.check_if_quiet()
+        if others := [peer for peer in onward if not _is_starved(peer)]:
+            peers.send(others, (), [inquiry], Urgency(inquiry.urgency))
 
 
 def send_report(peers: Peers, report: Report) -> None:
