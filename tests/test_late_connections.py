@@ -13,7 +13,8 @@ from aiohttp.test_utils import TestServer
 def test_a_connection_that_arrives_as_its_server_closes_is_closed(turns, recwarn):
     async def story():
         with socket.socket() as caller:
-            async with TestServer(web.Application()) as server:
+            await (server := TestServer(web.Application())).start_server(shutdown_timeout=0.1)
+            async with server:
                 caller.connect((server.host, server.port))
                 for _ in range(turns):
                     await asyncio.sleep(0)

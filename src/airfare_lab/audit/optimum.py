@@ -1,7 +1,6 @@
 """The centralized optimum: the best choice of whole layers, by HiGHS."""
 
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import numpy as np
@@ -9,6 +8,7 @@ from scipy.optimize import Bounds, LinearConstraint, milp
 from scipy.sparse import csr_array, vstack
 
 from airfare_lab.audit.signal import Array
+from airfare_lab.solvers import solver_threads
 
 GAP = 1e-3  # the solver stops when its answer is this close to its bound
 NODES = 50  # or after this many branches, which is the same on every machine
@@ -57,5 +57,5 @@ def solve(problem: Problem, nodes: int = NODES) -> Solution:
 
 
 def solve_all(problems: Sequence[Problem], cores: int) -> list[Solution]:
-    with ThreadPoolExecutor(cores) as pool:  # HiGHS runs without the interpreter's lock
+    with solver_threads(cores) as pool:
         return list(pool.map(solve, problems))

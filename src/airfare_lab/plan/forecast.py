@@ -11,6 +11,7 @@ import numpy as np
 from airfare_lab.generate.radio import Array
 from airfare_lab.plan.evening import Evening
 from airfare_lab.plan.sharing import Optimum, Outcome, Sharing
+from airfare_lab.solvers import solver_threads
 
 LISTED = 10  # upgrades, and relays besides the gateways
 CANDIDATES = 3  # for each place in the list of upgrades
@@ -42,7 +43,7 @@ class Forecast:
 def forecast(evening: Evening, cores: int = 1) -> Forecast:
     evening, optimum = _solve(evening)
     sharing = Sharing(evening)
-    with ThreadPoolExecutor(cores) as pool:  # HiGHS runs without the interpreter's lock
+    with solver_threads(cores) as pool:
         upgrades = _best_upgrades(evening, optimum, pool)
     airfare = sharing.priced(optimum.prices)
     return Forecast(
