@@ -134,6 +134,8 @@ fails says airfare nft list tables
 [ ! -e /usr/lib/airfare ]
 install /mnt/this/airfare_*.deb
 stream_is_shaped
+install /mnt/this/*.deb
+for unit in airfare-origin airfare-map; do systemctl is-active --quiet $unit; done
 
 step "purge"
 rm /etc/airfare/households.csv # It is the operator's own, so a purge leaves it.
