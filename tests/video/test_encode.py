@@ -256,12 +256,17 @@ def test_a_half_copied_film_is_noticed_although_it_has_a_timecode_or_states_no_l
         probe(video)
 
 
-@pytest.mark.xfail(strict=True, reason="A file that ends between two packets looks like a shorter recording.")
 def test_a_half_copied_mpg_is_noticed(tmp_path):
     ffmpeg.run(["-f", "lavfi", "-i", "testsrc2=s=160x90:d=8", str(video := tmp_path / "film.mpg")])
+    assert probe(video).duration_s == pytest.approx(8, abs=0.2)
     video.write_bytes(video.read_bytes()[: video.stat().st_size // 8192 * 4096])
     with pytest.raises(VideoError, match="ends too soon"):
         probe(video)
+
+
+def test_an_mpg_of_one_second_is_read(tmp_path):
+    ffmpeg.run(["-f", "lavfi", "-i", "testsrc2=s=160x90:d=1", str(video := tmp_path / "film.mpg")])
+    assert probe(video).duration_s == pytest.approx(1, abs=0.2)
 
 
 @pytest.mark.parametrize("holes", [[(0.2, 0.45), (0.6, 0.85)], [(0.4, 0.48)]], ids=["two large", "one small"])

@@ -24,6 +24,9 @@ UNSTEADY_FORMATS = "mpegts", "mpeg", "ogg"
 TS_PACKET_BYTES = {188: 0, 192: 4, 204: 0}  # and where each kind has its sync byte
 PADDING_BYTES = 8  # so many zeros at the end are a recorder's, which has filled its last block
 OGG_PAGE_BYTES = 65_307  # at most
+LEAD_IN_S = 3.0  # decoding begins this far before a picture, to pass a key frame
+REORDERED_FRAMES = 4  # a file's last picture is among the last so many that are shown
+FFMPEG_ERRORS = 16  # a level of its log
 INCOMPLETE = "{} ends too soon, or has gaps. Has all of it been copied?"
 MEND = "run `ffmpeg -fflags +genpts -i FILE -c copy mended.mkv`, and check that the sound of that is in step"
 
@@ -72,7 +75,7 @@ def probe(path: Path) -> Source:
         padded = f" If its recorder pads it, {MEND}." if format_name in UNSTEADY_FORMATS else ""
         raise VideoError(INCOMPLETE.format(path) + padded)
     # Matroska's reader skips a hole, and lists no packets there.
-    if "[matroska" in complaints or _ends_abruptly(path, format_name):
+    if "[matroska" in complaints or _ends_abruptly(path, format_name, pictures[-1]):
         raise VideoError(f"{INCOMPLETE.format(path)} If its recording was cut off, {MEND}.")
 
     first, start_s = _first_frame(path, pictures)
@@ -128,8 +131,10 @@ def _is_short(stream: dict[str, Any], track: Sequence[Packet]) -> bool:
     return lacks_some and end_s < float(stream.get("start_time", 0)) + float(stream.get("duration", 0)) - MISSING_S
 
 
-def _ends_abruptly(path: Path, format_name: str) -> bool:
+def _ends_abruptly(path: Path, format_name: str, last_picture: Packet) -> bool:
     """These formats state no length. But MPEG-TS has packets of one size, and Ogg marks its last page."""
+    if format_name == "mpeg":
+        return _is_damaged(path, last_picture)
     with path.open("rb") as file:
         file.seek(max(0, path.stat().st_size - OGG_PAGE_BYTES))
         tail = file.read()
@@ -138,6 +143,13 @@ def _ends_abruptly(path: Path, format_name: str) -> bool:
     is_padded = not any(tail[-PADDING_BYTES:])
     is_whole = any(tail[sync - 3 * length :: length] == b"GGG" for length, sync in TS_PACKET_BYTES.items())
     return format_name == "mpegts" and not (is_padded or is_whole)
+
+
+def _is_damaged(path: Path, last_picture: Packet) -> bool:
+    """Whether the decoder complains of one of the last pictures."""
+    reading = "-select_streams", str(last_picture.stream), "-read_intervals", f"{last_picture.shown_s - LEAD_IN_S}%"
+    probed = _ffprobe(path, *reading, "-show_log", str(FFMPEG_ERRORS), "-of", "json", "-show_frames")
+    return any(frame.get("logs") for frame in json.loads(probed.stdout).get("frames", ())[-REORDERED_FRAMES:])
 
 
 def _check_clock(path: Path, pictures: Sequence[Packet], sound: Sequence[Packet]) -> None:
