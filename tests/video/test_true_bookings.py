@@ -17,6 +17,13 @@ from tests.video.test_streams import NarrowPath, write_one_rendition
 from tests.video.titles import read_title, write_title
 
 
+def server_of(folder):
+    async def files(request):
+        return web.FileResponse(folder / request.match_info["name"])
+
+    return server(files)
+
+
 def last_base_kbps(home):
     return list(home.starts.values())[-1]["ladder"][0][0]
 
@@ -36,11 +43,8 @@ async def test_a_title_that_states_no_true_rate_is_booked_at_that_of_its_segment
 @pytest.mark.parametrize("has_paused", [False, True])
 @in_a_loop
 async def test_a_restarted_origin_in_front_of_a_server_books_the_ladder_that_its_viewer_had(tmp_path, has_paused):
-    async def files(request):
-        return web.FileResponse(tmp_path / request.match_info["name"])
-
     write_one_rendition(tmp_path / "film", 1_540_000)
-    async with server(files) as url:
+    async with server_of(tmp_path) as url:
         async with origin(url, home := Home(), terms=TERMS) as player:
             await fetch(player, "/film/manifest.mpd"), await fetch(player, "/film/low-01.m4s")
             if has_paused:
@@ -126,13 +130,21 @@ def test_a_still_scene_does_not_cap_a_stream_below_the_rendition_that_the_origin
 @pytest.mark.xfail(strict=True, reason="A server cannot be asked which manifest lists a segment.")
 @in_a_loop
 async def test_a_segment_from_a_server_is_booked_truly_although_nobody_remembers_its_title(tmp_path):
-    async def files(request):
-        return web.FileResponse(tmp_path / request.match_info["name"])
-
     write_one_rendition(tmp_path / "film", 1_540_000)
-    async with server(files) as url, origin(url, home := Home(), terms=TERMS) as player:
+    async with server_of(tmp_path) as url, origin(url, home := Home(), terms=TERMS) as player:
         await fetch(player, "/film/low-02.m4s")
     assert last_base_kbps(home) == 2000
+
+
+@in_a_loop
+async def test_a_player_that_resumes_after_it_was_forgotten_is_booked_with_its_titles_base_layer(tmp_path):
+    write_one_rendition(tmp_path / "film", 1_540_000)
+    async with server_of(tmp_path) as url, origin(url, home := Home(), terms=TERMS) as player:
+        await fetch(player, "/film/manifest.mpd"), await fetch(player, "/film/low-01.m4s")
+        await player.post("/film/manifest.mpd")
+        await until(lambda: not home.running())
+        await fetch(player, "/film/low-02.m4s")
+    assert (len(home.starts), last_base_kbps(home)) == (2, 2000)
 
 
 def write_lone_playlist(path, kbps):
@@ -181,15 +193,16 @@ async def test_a_household_that_changes_to_a_heavier_title_always_has_a_stream_s
     assert others[0]
 
 
+@pytest.mark.parametrize("separator", "/-", ids=["in another folder", "in the same folder"])
 @in_a_loop
-async def test_a_lone_playlist_in_another_folder_does_not_get_the_ladder_from_before_a_restart(tmp_path):
+async def test_another_lone_playlist_does_not_get_the_ladder_from_before_a_restart(tmp_path, separator):
     for kbps in 400, 3200:
         (tmp_path / str(kbps)).mkdir()
-        write_lone_playlist(tmp_path / f"{kbps}/a.m3u8", kbps)
+        write_lone_playlist(tmp_path / f"{kbps}{separator}a.m3u8", kbps)
     home = Home()
     for rates in [400], [400, 3200]:
         async with origin(tmp_path, home := after_a_restart(home), terms=TERMS) as player:
             for kbps in rates:
-                await fetch(player, f"/{kbps}/a.m3u8"), await player.head(f"/{kbps}/a.ts")
+                await fetch(player, f"/{kbps}{separator}a.m3u8"), await player.head(f"/{kbps}{separator}a.ts")
             while last_base_kbps(home) != 1.25 * rates[-1]:
                 await asyncio.sleep(0.02)

@@ -4,15 +4,26 @@ from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager, suppress
 from dataclasses import replace
 from functools import partial
+from itertools import accumulate
 from os.path import commonprefix
 
 from aiohttp import web
 from yarl import URL
 
+from airfare.model.ladder import Ladder
 from airfare_video.errors import Missing, VideoError
 from airfare_video.manifests import names
 from airfare_video.manifests.names import Mark, Role, TrackName
-from airfare_video.manifests.title import HEADROOM, Part, Title, path_of, rates_from, suffix_of
+from airfare_video.manifests.title import (
+    HEADROOM,
+    Part,
+    Title,
+    folder_of,
+    is_from_a_sample,
+    path_of,
+    rates_from,
+    suffix_of,
+)
 from airfare_video.origin import players
 from airfare_video.origin.asking import AS_IS, FROM_VILLAGE, IN_TOWN, Ask
 from airfare_video.origin.villages import Villages
@@ -21,10 +32,12 @@ from airfare_video.sources.renditions import Chosen, Renditions
 from airfare_video.sources.source import Body
 from airfare_video.tasks import Result, in_thread
 from airfare_video.viewers.bid import Bid
+from airfare_video.viewers.booking import Place
 from airfare_video.viewers.viewer import Viewer
 
 MAX_SEARCHED = 16
 """Of the manifests in one folder, those with the most similar names are searched for a file."""
+MAX_WATCHED = 20_000
 
 
 class Titles:
@@ -36,6 +49,8 @@ class Titles:
     def __init__(self, catalogue: Catalogue, villages: Villages) -> None:
         self.catalogue = catalogue
         self._villages = villages
+        self._watched: dict[tuple[Place, int], Ladder] = {}
+        """By household and the hash of a folder, the latest last. A player reads no manifest after a long pause."""
 
     async def answer(self, attempt: Callable[[], Awaitable[Result]]) -> Result:
         return await attempt()
@@ -87,7 +102,13 @@ class Titles:
         headroom = HEADROOM if is_endless else players.headroom(ask, is_steered=mark is not None)
         player = ask.mark.player if ask.mark else ""
         title = title.main_picture if mark else title
-        return ask.household.viewer(ask.screen, player, title, partial(Bid.of_player, headroom=headroom))
+        viewer = ask.household.viewer(ask.screen, player, title, partial(Bid.of_player, headroom=headroom))
+        key = ask.household.reservation.place, hash(title.folder)
+        self._watched.pop(key, None)
+        self._watched[key] = viewer.bid.ladder
+        if len(self._watched) > MAX_WATCHED:
+            del self._watched[next(iter(self._watched))]
+        return viewer
 
     async def viewer_of_file(self, ask: Ask) -> Viewer:
         """For a request for a segment, or for a playlist of segments. It need not say which title it belongs to."""
@@ -113,16 +134,25 @@ class Titles:
         is_playlist = suffix_of(ask.ref) == ".m3u8"  # A segment may end a pause, but this may open another title.
         is_elsewhere = bool(known) and not ask.ref.startswith(known[-1].title.folder)
         has_moved_on = (is_playlist and is_elsewhere) or any(each.title.renditions for each in known)
-        earlier = None if has_moved_on else await ask.household.reservation.ladder_before_restart(not is_playlist)
+        earlier = self._ladder_before_pause(ask)
+        if not (earlier or has_moved_on):
+            earlier = await ask.household.reservation.ladder_before_restart(not is_playlist)
         title = Title(ask.ref, (), assumed_kbps=tuple(max(1, int(kbps / HEADROOM)) for kbps, _ in earlier or ()))
         if is_playlist and not self.catalogue.source.transcodes:
             kbps = await self.catalogue.sampled_kbps(ask.ref, ask.credentials)
-            if kbps and kbps > max(title.assumed_kbps, default=0):  # Otherwise it is one track of the earlier title.
-                same = next((each.title for each in known if path_of(each.title.ref) == path_of(ask.ref)), title)
+            had_tracks = earlier and not is_from_a_sample(earlier)
+            if kbps and not (had_tracks and kbps <= title.assumed_kbps[-1]):  # Otherwise it is one of those tracks.
+                readings = (each.title for each in known if path_of(each.title.ref) == path_of(ask.ref))
+                same = next(readings, Title(ask.ref, ()))
                 kbps = max((kbps, *same.assumed_kbps[:1]))  # A quiet scene does not lower a channel's base layer.
                 return self.viewer(ask, replace(same, assumed_kbps=rates_from(kbps)))
         viewers = ask.household.viewers_at(ask.screen)  # Another request may have made one meanwhile.
         return viewers[0] if viewers else self.viewer(ask, title)
+
+    def _ladder_before_pause(self, ask: Ask) -> Ladder | None:
+        folders = accumulate(f"{name}/" for name in folder_of(ask.ref).split("/")[:-1])
+        ladders = [self._watched.get((ask.household.reservation.place, hash(folder))) for folder in folders]
+        return next(filter(None, reversed(ladders)), None)
 
     async def _title_that_lists(self, ask: Ask, manifests: list[str]) -> Title:
         """If none is found to list the file, it is the one whose name is most like the file's."""
