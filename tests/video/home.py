@@ -34,6 +34,7 @@ class Home:
         self.decides = asyncio.Event()
         self.decides.set()
         self.amnesic = False
+        self.is_ready = True
         self.shapes = False
         self.followed: set[str] = set()  # the streams that it lists as followed
         self.fails_stops = False
@@ -123,7 +124,8 @@ class Home:
         return _reply(Reply(Result.OK, self.grants[request.match_info["name"]]))
 
     async def _status(self, request: web.Request) -> web.Response:
-        return web.Response(body=msgspec.json.encode(RelayStatus("a", True, {}, (), (), 0, {}, shapes=self.shapes)))
+        status = RelayStatus("a", self.is_ready, {}, (), (), 0, {}, shapes=self.shapes)
+        return web.Response(body=msgspec.json.encode(status))
 
     async def _follow(self, request: web.Request) -> web.StreamResponse:
         websocket, followed = web.WebSocketResponse(), {}

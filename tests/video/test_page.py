@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import shutil
-from contextlib import suppress
+from contextlib import asynccontextmanager, suppress
 
 import pytest
 from playwright.async_api import async_playwright, expect
@@ -14,7 +14,9 @@ from airfare_video.origin.app import PAGE_FILES
 from airfare_video.packager import ffmpeg
 from airfare_video.packager.encode import Encoder
 from airfare_video.packager.probe import probe
+from airfare_video.viewers.booking import Status
 from airfare_video.viewers.chooser import Chooser
+from airfare_video.viewers.reservation import RETRY_AFTER_S
 from tests.video.home import Home, in_a_loop, origin, root, until
 from tests.video.layouts import HEIGHTS, LAYOUTS
 
@@ -60,6 +62,63 @@ async def test_the_page_plays_a_title_says_why_it_is_paused_and_frees_the_air_wh
         await browser.close()
     assert not errors
     assert all(url.removeprefix("blob:").startswith((root(player), "data:")) for url in urls)
+
+
+@asynccontextmanager
+async def page_of(player):
+    async with async_playwright() as playwright:
+        browser = await playwright.chromium.launch(executable_path=shutil.which("chromium"))
+        (page := await browser.new_page()).set_default_timeout(PATIENCE_MS)
+        await page.goto(root(player))
+        yield page
+        await browser.close()
+
+
+async def choose(page):
+    await page.get_by_role("link", name="Harvest fair").click()
+
+
+async def says(page, words):
+    await expect(page.locator("main")).to_contain_text(words, timeout=PATIENCE_MS)
+
+
+@in_a_loop
+async def test_a_paused_video_stays_paused_when_the_page_opens_it_again_after_a_failure(television):
+    async with origin(television, Home()) as player, page_of(player) as page:
+        await page.route("**/*.m3u8", lambda route: route.fulfill(status=404))
+        await choose(page)
+        await page.wait_for_function("!document.querySelector('video').paused")
+        await page.evaluate("document.querySelector('video').pause()")
+        await says(page, "Trying again")
+        await page.unroute_all()
+        await page.wait_for_function("document.querySelector('video').readyState >= 2")
+        assert await page.evaluate("(({paused, ended}) => paused && !ended)(document.querySelector('video'))")
+
+
+@in_a_loop
+async def test_a_viewer_whose_stream_was_stopped_can_choose_the_title_again(television, monkeypatch):
+    monkeypatch.setattr("airfare_video.viewers.booking.TURNED_AWAY_S", 0)
+    async with origin(television, home := Home()) as player, page_of(player) as page:
+        await choose(page)
+        await page.wait_for_function("document.querySelector('video').currentTime > 0")
+        home.grant(State.STOPPED)
+        await says(page, "Choose it again")
+        monkeypatch.setitem(RETRY_AFTER_S, Status.STOPPED, 0)
+        await choose(page)
+        await until(lambda: len(home.starts) == 2)
+        await expect(page.locator("#notice")).not_to_contain_text("stopped", timeout=PATIENCE_MS)
+
+
+@in_a_loop
+async def test_the_page_says_so_when_a_link_names_no_video_or_the_origins_relay_is_down(television):
+    async with origin(television, home := Home()) as player, page_of(player) as page:
+        await page.goto(f"{root(player)}#gone/manifest.m3u8")
+        await says(page, "is not here")
+        home.is_ready = False
+        home.decides.clear()
+        await choose(page)
+        await says(page, "its own relay")
+        home.decides.set()
 
 
 @pytest.mark.parametrize("name", ["ffmpeg HLS, fMP4 by byte ranges, as PeerTube packs", "Shaka DASH, indexed"])

@@ -18,7 +18,7 @@ setTheme(localStorage.theme ?? (matchMedia("(prefers-color-scheme: dark)").match
 
 const mesh = new Mesh();
 const listing = { tab: "streams", wanted: "", households: { search: "", byRelay: {} } };
-let [panel, samples, noticeTimer, typingTimer, fetchingDetails] = [null, [], 0, 0, null];
+let [panel, samples, noticeTimer, typingTimer, fetchingDetails, firstClicked] = [null, [], 0, 0, null, null];
 
 const { about, mesh: firstView } = await firstAnswer();
 mesh.update(firstView);
@@ -168,9 +168,10 @@ async function choose() {
   map.reveal(panel.marked.relays);
 }
 
-addEventListener("click", async ({ target }) => {
+addEventListener("click", async ({ target, detail: clicks }) => {
   const given = target.closest("[data-do]")?.dataset;
-  if (!given) return;
+  if (clicks < 2) firstClicked = given?.do;
+  if (!given || given.do !== firstClicked) return; // The first click of two may have put another button there.
   try {
     await actions[given.do]({ ...given });
   } catch (error) {

@@ -47,9 +47,9 @@ SENTENCES = {
     Status.STOPPED: "Your video was stopped.",
 }
 NO_PATH = "The mesh has no working path to you just now."
-NO_RELAY = "The video's server cannot reach its own relay just now. The mesh's operator must look into it."
+NO_RELAY = "The video's server cannot reach its own relay just now. If that lasts, tell the mesh's operator."
 OTHER_SCREENS = "Other screens in your home use all the air that it has just now. The video goes on when there is room."
-LOW_PICTURE = "The picture is lower than it could be, because the air on the way to you is shared or weak just now."
+LOW_PICTURE = "The picture is lower than it could be, because the mesh gives you a lower bitrate just now."
 
 
 class Report(msgspec.Struct, frozen=True):
@@ -73,6 +73,8 @@ class Report(msgspec.Struct, frozen=True):
             message = OTHER_SCREENS
         if status is Status.REFUSED and not (cause and cause.why in (Why.FULL, Why.BUSY)):
             message = NO_PATH if cause else NO_RELAY
+        if status in (Status.STARTING, Status.STALLED) and household.reservation.relay_is_in_trouble:
+            message = NO_RELAY
         kbps = 0 if household.reservation.is_unlimited else round(household.share(viewer))
         return cls(status, message, kbps, cause, viewer.obstacle)
 

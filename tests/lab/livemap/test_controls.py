@@ -75,5 +75,14 @@ def test_killing_the_pages_server_changes_no_rate(page, launcher):
     (server,) = (pid for pid in children if b"airfare_lab.livemap" in Path(f"/proc/{pid}/cmdline").read_bytes())
     os.kill(int(server), signal.SIGKILL)
     expect(page.get_by_role("alert")).to_contain_text("does not answer")
+    expect(page.locator("#curtain")).to_contain_text("has ended")
     page.wait_for_timeout(3000)
     assert grant() == before
+
+
+def test_the_second_click_of_a_double_one_on_kill_does_not_restart_the_relay(page):
+    choose_relay(page, "ford")
+    press(page, "Kill")
+    page.get_by_role("button", name="Restart").dispatch_event("click", {"detail": 2})
+    page.wait_for_timeout(2000)
+    expect(page.get_by_role("button", name="Restart")).to_be_visible()

@@ -21,6 +21,7 @@ async function tell(path, body) {
 export async function extend({ mesh, notify }) {
   let conditions = await ask("api/conditions");
   $("aside").insertAdjacentHTML("afterbegin", PLAYER);
+  $("#offline").textContent = "This emulated mesh has ended, or does not answer, so this picture is old.";
   const player = new Player(mesh, await ask("api/video"), () => conditions.fades.length > 0);
 
   const factorOf = ({ a, b }) => conditions.fades.find((fade) => [a, b].every((end) => [fade.a, fade.b].includes(end)))?.factor ?? 1;

@@ -118,8 +118,9 @@ export class Player {
   show() {
     const shown = this.#shaka?.getVariantTracks().find(({ height }) => height === this.#video.videoHeight);
     show($("#rendition"), shown && `${shown.height}p · ${mbps(shown.bandwidth / 1000)}`);
-    show($("#curtain"), this.#curtain());
-    show($("#viewing"), this.#sid && this.#viewing());
+    const isCurrent = $("#offline").hidden;
+    show($("#curtain"), isCurrent ? this.#curtain() : html`<b>No video</b><p>The mesh has ended, or does not answer.</p>`);
+    show($("#viewing"), isCurrent && this.#sid && this.#viewing());
   }
 
   #curtain() {

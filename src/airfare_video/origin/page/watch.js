@@ -19,12 +19,23 @@ class Viewing {
   #failedAt = null;
   #resumeAt = 0;
   #lowSince = null;
+  #isPaused = false; // by the viewer
+  #isStopped = false; // by an operator
 
   constructor(title) {
     this.title = title;
     this.url = new URL(`screen/${screenName}/${title.hls}`, location.href);
+    video.onplay = video.onpause = () => (this.#isPaused = video.paused && !video.error);
     this.#open();
     this.#check();
+  }
+
+  goOnAfterStop() {
+    if (!this.#isStopped) return;
+    this.#isStopped = this.#isPaused = false;
+    this.#fail();
+    this.#open();
+    this.#timer = setTimeout(() => this.#check(), ASK_EVERY_MS);
   }
 
   close() {
@@ -46,7 +57,7 @@ class Viewing {
       video.onerror = () => this.#fail();
       video.src = this.#resumeAt ? `${this.url}#t=${this.#resumeAt}` : this.url;
     }
-    video.play().catch(() => {}); // If the browser wants a tap first, its own button shows.
+    if (!this.#isPaused) video.play().catch(() => {}); // If the browser wants a tap first, its own button shows.
   }
 
   #detach() {
@@ -66,7 +77,8 @@ class Viewing {
     if (this.#over) return;
     this.#say(report);
     const mayRetry = !["refused", "stopped"].includes(report.state);
-    if (report.state === "stopped") return; // An operator meant it, so the page does not start again by itself.
+    this.#isStopped = report.state === "stopped";
+    if (this.#isStopped) return; // An operator meant it, so the page does not start again by itself.
     if (this.#failedAt && mayRetry && Date.now() > this.#failedAt + RETRY_MS) this.#open();
     this.#timer = setTimeout(() => this.#check(), ASK_EVERY_MS);
   }
@@ -87,6 +99,7 @@ class Viewing {
     const unplayable = !this.#hls && !video.canPlayType("application/vnd.apple.mpegurl");
     const failed = this.#failedAt ? "The video could not be played. Trying again…" : "";
     $("#notice").textContent = unplayable ? NO_PLAYER : (!tooSoon && message) || failed;
+    if (state === "stopped") $("#notice").append(" Choose it again in a while to go on.");
   }
 }
 
@@ -108,7 +121,6 @@ function showTitles(titles) {
     section.querySelector("ul").replaceChildren(...items);
     section.hidden = !items.length;
   }
-  $("#empty").textContent = titles.length ? "" : "There is nothing to watch yet.";
 }
 
 let viewing = null;
@@ -118,6 +130,8 @@ function tuneIn(titles) {
   const title = titles.find(({ hls }) => `#${hls}` === location.hash);
   $("#watching").hidden = !title;
   $("#notice").textContent = "";
+  const missing = location.hash && !title ? "The video of that link is not here." : "";
+  $("#empty").textContent = titles.length ? missing : "There is nothing to watch yet.";
   for (const link of document.querySelectorAll("nav a")) link.setAttribute("aria-current", link.hash === location.hash);
   viewing = title && new Viewing(title);
   if (!title) return;
@@ -137,6 +151,7 @@ try {
   showTitles(titles);
   tuneIn(titles);
   addEventListener("hashchange", () => tuneIn(titles));
+  $("nav").addEventListener("click", ({ target }) => target.hash === location.hash && viewing?.goOnAfterStop());
   addEventListener("pagehide", () => viewing?.close());
   addEventListener("pageshow", ({ persisted }) => persisted && tuneIn(titles));
 } catch {
