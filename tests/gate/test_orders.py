@@ -7,8 +7,10 @@ from contextlib import aclosing
 import pytest
 
 from airfare.gate.household import Household
+from airfare.gate.orders import Stops
 from airfare.gate.settings import GateSettings
-from airfare.model.gate import LOWEST_PRIORITY, Reason
+from airfare.model.gate import LOWEST_PRIORITY, GateReport, Reason
+from airfare.model.status import SessionStatus
 from airfare.model.stream import Borrowing, Cause, Grant, Result, State, Stream, Why
 from airfare.protocol.ports import GroupCost, PathCosts
 from airfare.radio.linux.shaping.limits import Limits
@@ -90,6 +92,58 @@ def test_a_stopped_household_gets_no_stream_until_it_has_been_quiet(monkeypatch,
     play(monkeypatch, home, story)
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("is_listed_late", [False, True])
+def test_an_operators_stop_outlasts_a_restart_of_the_gate(monkeypatch, home, is_listed_late):
+    async def before(table):
+        await home.stop(await next_stream(home, table, Borrowing.FIRST))
+
+    async def late_sessions(partial, sessions=home.sessions):
+        await asyncio.sleep(0.5 * is_listed_late)
+        return await sessions(partial)
+
+    async def after(table):
+        home.report, home.sessions, table.busy = GateReport(), late_sessions, {FARM}
+        await until(lambda: home.running or home.report.unmanaged == {Reason.STOPPED: 1}, "a verdict", 10)
+        assert len(home.asked_at) == 1
+        table.busy = set()
+        await until(lambda: not home.report.unmanaged, "it to be quiet")
+        await asyncio.sleep(1.5)
+        await next_stream(home, table, Borrowing.FIRST)
+
+    play(monkeypatch, home, before)
+    play(monkeypatch, home, after)
+
+
+def listed(suffix, ended_s=None, **how):
+    stream = Stream(f"gate {FARM.prefix} {suffix}", "10.64.7.1", ((1, 1),), 0, match=FARM.match(Borrowing.FIRST))
+    grant = Grant(stream.name, (1, 1), State.ACTIVE if ended_s is None else State.STOPPED, **how)
+    return SessionStatus(stream, None, grant, ended_s=ended_s)
+
+
+@pytest.mark.parametrize(
+    ("other", "stands"),
+    [
+        pytest.param(listed("00000002", 200, by_asker=True), True, id="an earlier stream"),
+        pytest.param(listed("00000002", 98, by_asker=True), True, id="one that was replacing it"),
+        pytest.param(listed("00000002", 30, by_asker=True), False, id="one after a quiet spell"),
+        pytest.param(listed("00000002"), False, id="one that still runs"),
+    ],
+)
+def test_a_new_gate_takes_over_a_stop_unless_the_household_has_had_a_stream_since(other, stands):
+    stops = Stops(quiet_s=15)
+    stops.read(0, [listed("00000001", 100), other])
+    assert stops.holds(14, FARM) == stands
+    stops.read(14, [listed("00000001", 114)])
+    assert not stops.holds(16, FARM)
+
+
+def test_a_stop_by_a_gate_that_gave_no_asker_is_no_operators():
+    stops = Stops(quiet_s=15)
+    stops.read(0, [listed("000001", 5)])
+    assert not stops.holds(1, FARM)
+
+
 def test_a_sweep_for_leftovers_during_a_replacement_is_no_operators_stop(monkeypatch, home):
     async def send_after_some_sweeps(client, stream, send=home.send, **options):
         await asyncio.sleep(0.3)
@@ -151,5 +205,34 @@ def test_a_real_download_keeps_its_cap_when_its_stream_is_replaced_and_when_its_
         roofs["a"].start_gate()
         await stream_that(is_a_capped_download)
         await running.settles_at(3000)
+
+    roofs.play("a", story)
+
+
+@pytest.mark.realtime
+@pytest.mark.parametrize("is_stopped", [True, False])
+def test_after_a_restart_of_a_real_gate_and_its_relay_only_a_stopped_household_has_no_stream(roofs, is_stopped):
+    roofs.wire("a", "b", "mbps = 20")
+    download = downloading(roofs, "ab", 7)
+    start_with_a_gate(roofs)
+
+    def verdict():
+        report = roofs.status("a").get("gate", {}).get("report", {})
+        return "managed" if report.get("managed") else "stopped" if "stopped" in report.get("unmanaged", ()) else None
+
+    async def story(client):
+        download()
+        await until(verdict, "its stream", PATIENCE_S)
+        async with asyncio.timeout(PATIENCE_S):
+            while is_stopped and verdict() != "stopped":
+                for each in await client.sessions():
+                    if each.grant.kbps:
+                        await client.stop(each.stream.name)
+                await asyncio.sleep(0.1)
+        for process in roofs["a"].gate, roofs["a"].relay:
+            process.terminate(), process.wait()
+        roofs["a"].start_relay(), roofs["a"].start_gate()
+        await until(verdict, "a verdict", PATIENCE_S)
+        assert (verdict() == "stopped") == is_stopped
 
     roofs.play("a", story)
