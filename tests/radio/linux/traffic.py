@@ -19,6 +19,19 @@ _SO_TIMESTAMP, _SO_SNDBUFFORCE, _SO_RCVBUFFORCE = 29, 32, 33
 _TCP_INFO = struct.Struct("=16xI8xI88xQ")  # tcpi_snd_mss, tcpi_sacked and tcpi_bytes_acked
 _TCP_BUFFER_BYTES = 2_000_000  # At 20 Mbps, the kernel goes on for over a second while our threads get no turn.
 _TIMEVAL = struct.Struct("ll")
+FRAME_BYTES = 1514
+LATE_TIMER_S = 0.02
+
+
+def token_bucket(kbps, queue_bytes):
+    """Gives tc's words for a link that carries this much payload, and the bytes that its queue is to hold.
+
+    A bucket loses capacity whenever its timer is later than its burst lasts, as on a busy virtual machine. So it has
+    more than the three frames that it needs, and the queue has that much less. A burst overflows both just as soon.
+    """
+    rate, least = round(kbps * FRAME_BYTES / 1472), 4500
+    burst = max(least, round(125 * rate * LATE_TIMER_S))
+    return f"tbf rate {rate}kbit burst {burst}", queue_bytes - (burst - least)
 
 
 async def until(condition, what, patience_s=30):

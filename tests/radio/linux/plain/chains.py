@@ -6,7 +6,7 @@ from itertools import pairwise
 
 from airfare.model.stream import State
 from tests.radio.linux.roofs import at_the_top, wait
-from tests.radio.linux.traffic import Download
+from tests.radio.linux.traffic import Download, token_bucket
 
 GATE = '[[gate.households]]\nprefix = "10.64.0.0/16"\nlength = 24'
 
@@ -46,8 +46,8 @@ def set_mbps(roofs, here, there, mbps):
     """Gives a link one deep queue that knows no priorities, as a closed radio has."""
     router, device = roofs[here].namespace, f"to-{there}"
     router.run(f"ip link set {device} gso_max_segs 1")
-    rate = f"rate {round(1000 * mbps * 1514 / 1472)}kbit burst 4500 limit 600000"
-    router.run(f"tc qdisc replace dev {device} root handle 1: tbf {rate}")
+    bucket, queue_bytes = token_bucket(1000 * mbps, 600_000)
+    router.run(f"tc qdisc replace dev {device} root handle 1: {bucket} limit {queue_bytes}")
 
 
 def takes(sender, path, *, tail=False):
