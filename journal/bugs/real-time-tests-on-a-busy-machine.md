@@ -1,6 +1,6 @@
 # Real-time tests that fail on a busy machine
 
-**Found by** the full CI and repeats at `b053a5d2`. **Open.**
+**Found by** the full CI and repeats at `b053a5d2`.
 
 | conditions | result |
 | --- | --- |
@@ -10,6 +10,19 @@
 | The same on four cores, beside the CI | The ceiling passed 20 of 20. The seventeenth hop failed 1 of 20, with 16,758 for 17,707. |
 | The 126 new real-time cases, once with busy loops and pauses | None failed. |
 | 353 cases of `tests/gate` and `tests/radio`, likewise | Four failed: a fade between plain routers (tail and gap, a delay of 0.26 and 0.18 s for 0.04), a flood in a lane (5,681 for 6,180), and the valley (3,283 for 4,000). |
+| The real-time tests alone at `7ae0cc0f`, while the host took 986 processor-seconds in 24 minutes | Six failed and 655 passed: four rates 10 to 30% low, and two losses of base packets. |
 
-**A lead, not proved.** The tests' channel is a token bucket of 4,500 bytes, which is 1.8 ms, so it loses capacity whenever its timer is later than that. The machine was seen to stall for up to 29 ms.
-With no airfare, on the idle machine, its worst 3 s carried 99.3% of its rate, and those of a bucket of 50,000 bytes 100%. That is still to be measured under load.
+**First cause: the tests' link lost capacity.** It was a token bucket of 4,500 bytes, which is 1.8 ms, and so lost time whenever its timer was later than that. These are the worst 3 s of 87, with no airfare:
+
+| processor-seconds that the host took | 4,500 bytes | 20,000 | 50,000 |
+| --- | --- | --- | --- |
+| 0 (three runs) | 99.5 to 99.7% | 100% | 100% |
+| 4, 4 and 9 | 99.7, 98.1 and 95.9% | 99.9 to 100% | 100% |
+| 92 | 79.9% | 98.1% | 99.8% |
+| 118 | 86.0% | 98.7% | 99.9% |
+
+So a link of 20 Mbps carried 16, while the relays were told 20 and the tests demanded 90% of it. That this caused each failure above is an inference.
+The bucket now holds 20 ms, and the queue behind it is shorter by as much. No limit, window or workload has changed.
+
+**Second cause: the test's sender exceeded its grant.** The fade between plain routers failed 5 times of 5 under pauses, although a trace showed the right capacity and no queue on the link.
+After each pause the sender sent all that it owed, which then stood in its own stream's queue. It now makes up for 20 ms at most, as in the test of upper layers.

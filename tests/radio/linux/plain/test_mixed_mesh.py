@@ -193,7 +193,7 @@ def test_a_fade_between_two_plain_routers_is_learned_and_forgotten(roofs, names)
 
     async def story(_, sender):
         news = roofs.traffic(roofs["a"].namespace, *homes[0])
-        playing = asyncio.create_task(news.play(LADDER, lambda: sender.grant.kbps))
+        playing = asyncio.create_task(news.play(LADDER, lambda: sender.grant.kbps, catch_up_s=0.02))
         downloads = [download(roofs, *home) for home in homes]
         await asyncio.sleep(5)
         set_mbps(roofs, "b", "c", 10)
