@@ -9,6 +9,7 @@ import pytest
 from aiohttp import web
 
 from airfare.client import Client, Rejected, Sender
+from airfare.client.feed import Connection, Pace, Pauses, Subscription
 from airfare.model.following import MAX_ORDER_BYTES, Bulletin, Order
 from airfare.model.stream import MAX_NAME_BYTES, Grant, Refresh, Reply, Result, State
 from airfare.serving import serving
@@ -220,3 +221,17 @@ def test_subscriptions_come_more_slowly_after_a_burst_of_them_has_held_up_the_he
             assert len((await home.orders.get()).follow) == 100  # New streams are not paced.
 
     play(story)
+
+
+@pytest.mark.parametrize(("queue_s", "is_quicker"), [(0, True), (0.2, False)])
+def test_paced_subscriptions_quicken_for_as_long_as_heartbeats_meet_no_queue(queue_s, is_quicker):
+    async def story():
+        connection = Connection(asyncio.Event().wait, Pauses(), after_failure=False, pace=Pace(20, 700))
+        for n in range(700):
+            connection.join(Subscription(str(n)), Refresh(str(n)))
+        for beat in range(10):
+            connection._fit_pace(Bulletin(alive=True, open_s=0.3 * beat), 0.3 * beat + queue_s * (beat > 5))
+        connection.task.cancel()
+        return len(connection._next_changes())
+
+    assert (asyncio.run(story()) > 20) == is_quicker

@@ -1,0 +1,9 @@
+# One pause of the home stalled a client's senders for 26 s
+
+**Found by** a tester of every promise, at `7ae0cc0f`. 700 streams, 60 new ones, and a pause of 1.5 s.
+
+**Cause.** The silence was taken for a full link, and the pace of the new subscriptions never rose.
+
+**Fix.** It rises by 30% with each heartbeat that has met no queue, and falls back with one that has.
+
+**Test.** `tests/client/test_feed.py`.
