@@ -290,3 +290,22 @@ def test_a_ts_is_noticed_that_was_cut_at_a_multiple_of_another_kinds_packets(tmp
     video.write_bytes(video.read_bytes()[: 192 * 512])
     with pytest.raises(VideoError, match="ends too soon"):
         probe(video)
+
+
+@pytest.mark.parametrize("name", ["film.mp4", "film.wmv", "film.ts", "film.vob", "film.ogv", "film.flv"])
+def test_a_file_that_states_no_length_is_refused_if_a_part_of_it_is_missing(tmp_path, name):
+    options = "-g 25 -movflags frag_keyframe+empty_moov -flvflags no_duration_filesize -threads 1"
+    ffmpeg.run(["-f", "lavfi", "-i", "testsrc2=s=160x90:d=20", *options.split(), str(video := tmp_path / name)])
+    assert probe(video).duration_s == pytest.approx(20, abs=0.2)
+    whole = video.read_bytes()
+    half, some = len(whole) // 8192 * 4096, len(whole) // 12
+    for content in whole[:half], whole[:half] + bytes(some) + whole[half + some :], whole[:-some] + bytes(some):
+        video.write_bytes(content)
+        with pytest.raises(VideoError, match=r"ends too soon|not a video"):
+            probe(video)
+
+
+def test_av1_is_read(tmp_path):
+    options = "-f lavfi -i testsrc2=s=64x36:d=1 -c:v libaom-av1 -cpu-used 8"
+    ffmpeg.run([*options.split(), str(video := tmp_path / "film.webm")])
+    assert (probe(video).width, len(probe(video).picture_s)) == (64, 25)

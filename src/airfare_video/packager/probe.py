@@ -5,6 +5,7 @@ import re
 import shutil
 import subprocess
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from fractions import Fraction
 from itertools import pairwise
@@ -12,6 +13,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from airfare_video.errors import VideoError
+from airfare_video.packager import damage, ffmpeg
 
 MISSING_S = 1.0
 """A film lacks something if more than this much of it is not there."""
@@ -21,9 +23,8 @@ JUMP_S, STEP_BACK_S = 10.0, 0.1
 """A clock has jumped if all tracks skip more than the first, or one steps back by more than the second."""
 UNSTEADY_FORMATS = "mpegts", "mpeg", "ogg"
 """These can be cut or joined at any point, so they state no length and their timestamps may jump."""
-TS_PACKET_BYTES = {188: 0, 192: 4, 204: 0}  # and where each kind has its sync byte
-PADDING_BYTES = 8  # so many zeros at the end are a recorder's, which has filled its last block
-OGG_PAGE_BYTES = 65_307  # at most
+SKIPPING_READERS = "[matroska", "[flv"  # These skip what is damaged, and only complain.
+RAW_CODECS = "pcm_", "rawvideo"  # Their silence and their black are zeros.
 LEAD_IN_S = 3.0  # decoding begins this far before a picture, to pass a key frame
 REORDERED_FRAMES = 4  # a file's last picture is among the last so many that are shown
 FFMPEG_ERRORS = 16  # a level of its log
@@ -74,18 +75,20 @@ def probe(path: Path) -> Source:
     if has_short_track or _lacks_packets(about["format"], picture, listed):
         padded = f" If its recorder pads it, {MEND}." if format_name in UNSTEADY_FORMATS else ""
         raise VideoError(INCOMPLETE.format(path) + padded)
-    # Matroska's reader skips a hole, and lists no packets there.
-    if "[matroska" in complaints or _ends_abruptly(path, format_name, pictures[-1]):
+    if _is_damaged(path, format_name, streams, listed, complaints) or (
+        format_name == "mpeg" and _is_cut(path, pictures[-1])
+    ):
         raise VideoError(f"{INCOMPLETE.format(path)} If its recording was cut off, {MEND}.")
 
-    first, start_s = _first_frame(path, pictures)
-    width, height = round(first["width"] * (_ratio(picture.get("sample_aspect_ratio")) or 1)), first["height"]
+    start_s, first = _first_frame(path, pictures, "settb=AVTB,showinfo")
+    width, height = map(int, re.findall(r" s:(\d+)x(\d+)", first)[0])
+    width = round(width * (_ratio(picture.get("sample_aspect_ratio")) or 1))
     if any(abs(each.get("rotation", 0)) % 180 == 90 for each in picture.get("side_data_list", ())):
         width, height = height, width
     end_s = max(each.shown_s + each.duration_s for each in pictures + sound)
     shown_s = sorted(each.shown_s - start_s for each in pictures if each.shown_s >= start_s)
-    sound_index, sound_after_s = (sound[0].stream, _first_frame(path, sound)[1] - start_s) if sound else (None, 0.0)
-    return Source(path, width, height, end_s - start_s, shown_s, sound_index, sound_after_s)
+    sound_after_s = _first_frame(path, sound, "asettb=AVTB,ashowinfo")[0] - start_s if sound else 0.0
+    return Source(path, width, height, end_s - start_s, shown_s, sound[0].stream if sound else None, sound_after_s)
 
 
 def packets(path: Path) -> tuple[list[Packet], str]:
@@ -99,12 +102,16 @@ def packets(path: Path) -> tuple[list[Packet], str]:
     return listed, probed.stderr
 
 
-def _first_frame(path: Path, track: Sequence[Packet]) -> tuple[dict[str, Any], float]:
-    """The first that is decoded, and its time. A clip may begin within a GOP, or with packets that it skips."""
-    for count in 30, 3000:
-        reading = "-select_streams", str(track[0].stream), "-read_intervals", f"%+#{count}"
-        for frame in json.loads(_ffprobe(path, *reading, "-of", "json", "-show_frames").stdout).get("frames", ()):
-            return frame, float(frame.get("best_effort_timestamp_time", track[0].shown_s))
+def _first_frame(path: Path, track: Sequence[Packet], filters: str) -> tuple[float, str]:
+    """The time of the first that is decoded, and what ffmpeg says of it.
+
+    A clip may begin within a GOP, or with packets that it skips. ffprobe has fewer decoders than ffmpeg.
+    """
+    reading = "-copyts", "-noautorotate", "-i", str(path), "-map", f"0:{track[0].stream}"
+    with suppress(VideoError):
+        log = ffmpeg.run([*reading, "-filter", filters, "-frames", "1", *ffmpeg.NOWHERE])
+        if frame := re.search(r"^\[Parsed_a?showinfo.* n: *0 pts: *(-?\d+)?(.*)", log, re.MULTILINE):
+            return int(frame[1]) / 1e6 if frame[1] else track[0].shown_s, frame[2]
     raise VideoError(f"{path} has a track that cannot be decoded")
 
 
@@ -131,21 +138,18 @@ def _is_short(stream: dict[str, Any], track: Sequence[Packet]) -> bool:
     return lacks_some and end_s < float(stream.get("start_time", 0)) + float(stream.get("duration", 0)) - MISSING_S
 
 
-def _ends_abruptly(path: Path, format_name: str, last_picture: Packet) -> bool:
-    """These formats state no length. But MPEG-TS has packets of one size, and Ogg marks its last page."""
-    if format_name == "mpeg":
-        return _is_damaged(path, last_picture)
-    with path.open("rb") as file:
-        file.seek(max(0, path.stat().st_size - OGG_PAGE_BYTES))
-        tail = file.read()
-    if format_name == "ogg":
-        return not re.match(rb"[\x04-\x07]", tail.rpartition(b"OggS\0")[2])
-    is_padded = not any(tail[-PADDING_BYTES:])
-    is_whole = any(tail[sync - 3 * length :: length] == b"GGG" for length, sync in TS_PACKET_BYTES.items())
-    return format_name == "mpegts" and not (is_padded or is_whole)
+def _is_damaged(
+    path: Path, format_name: str, streams: Sequence[dict[str, Any]], listed: Sequence[Packet], complaints: str
+) -> bool:
+    has_raw_track = any(each.get("codec_name", "").startswith(RAW_CODECS) for each in streams)
+    may_have_hole = format_name in UNSTEADY_FORMATS or (complaints and not has_raw_track)
+    positions = [each.position for each in listed if each.position >= 0] or [0]
+    if may_have_hole and damage.has_hole(path, min(positions), max(positions)):
+        return True
+    return any(reader in complaints for reader in SKIPPING_READERS) or damage.ends_abruptly(path, format_name)
 
 
-def _is_damaged(path: Path, last_picture: Packet) -> bool:
+def _is_cut(path: Path, last_picture: Packet) -> bool:
     """Whether the decoder complains of one of the last pictures."""
     reading = "-select_streams", str(last_picture.stream), "-read_intervals", f"{last_picture.shown_s - LEAD_IN_S}%"
     probed = _ffprobe(path, *reading, "-show_log", str(FFMPEG_ERRORS), "-of", "json", "-show_frames")
