@@ -78,6 +78,11 @@ class Complaints:
         borrows = session is not None and session.stream.borrows is not Borrowing.NEVER
         limit = self._limit_words(household, to, kbps, reply, borrows)
         sentence = f"{_title(household)} {rate} from {self._shell.name}, {limit}; {self._setback_words(setback)}."
+        if self._shell.relay.in_doubt or not self._shell.relay.lists_all:
+            sentence = sentence if session or setback else f"{_title(household)} {rate} from {self._shell.name}."
+            sentence += (
+                " This relay is waiting for a neighbour, and may have a stalled stream to it that it cannot show."
+            )
         path, tail, route = _route(reply, session)
         stream = session.stream.name if session else None
         return HouseholdAnswer(sentence, (household,), route, kbps, stream, path, tail, setback)
@@ -125,7 +130,7 @@ class Complaints:
 
     def _setback_words(self, setback: Setback | None) -> str:
         if setback is None:
-            known_s = time.time() - self._shell.setbacks.since
+            known_s = time.monotonic() - self._shell.setbacks.since
             return f"it has had no refusal or stall in the last {duration_words(known_s)}"
         words = f"its last {setback.kind} was {duration_words(time.time() - setback.at)} ago"
         words += "" if setback.lasted_s is None else f", for {duration_words(setback.lasted_s)}"

@@ -31,6 +31,7 @@ from airfare.daemon.config import (
 from airfare.daemon.permissions import check_permissions
 from airfare.daemon.settings import describe, read_listing
 from airfare.daemon.setup import service_user
+from airfare.daemon.store import is_in_use
 from airfare.model.status import RelayStatus
 from airfare.radio.linux.checks import advise_rts, check_network
 from airfare.radio.linux.findings import Finding, Level
@@ -153,6 +154,10 @@ def _daemon(config: Config) -> list[Finding]:
     except ConfigError as error:
         return [Finding(Level.FAIL, "relay", str(error), "Make a token with `airfare keygen FILE`.")]
     except aiohttp.ClientConnectorError:
+        with contextlib.suppress(OSError):
+            if is_in_use(config.data_dir):
+                mend = "If api.host or api.port has changed, run `systemctl restart airfare`. Otherwise it is starting."
+                return [Finding(Level.FAIL, "relay", f"it is running, but does not listen at {config.api.url}", mend)]
         mend = "systemctl start airfare. If it stops again, `journalctl -u airfare` says why."
         return [Finding(Level.FAIL, "relay", "it is not running", mend)]
     except (aiohttp.ClientError, TimeoutError, UnicodeError, msgspec.DecodeError):

@@ -117,7 +117,7 @@ def _household_metrics(settings: Settings, sessions: Sequence[SessionStatus], se
             delivered[household.prefixes[0], household.name] += session.delivered_kbps
     latest: dict[tuple[str, str, str], float] = {}
     for address, setback in islice(reversed(setbacks.latest.items()), MAX_SETBACKS):
-        if time.time() - setback.at < SETBACK_S:
+        if time.monotonic() - setback.at < SETBACK_S:
             household = settings.household_at(address)
             latest[household.prefixes[0], household.name, setback.kind.value] = 1
     for name, meaning, labels, values in (

@@ -16,8 +16,10 @@ MAX_ADDRESSES = 8192
 
 
 class Setbacks:
+    """Its times are on the monotonic clock, since a router's wall clock often steps after it has booted."""
+
     def __init__(self) -> None:
-        self.since = time.time()  # It has forgotten nothing that is later than this.
+        self.since = time.monotonic()  # It has forgotten nothing that is later than this.
         self.counts: Counter[SetbackKind] = Counter()
         self.latest: dict[IPv4Address | IPv6Address, Setback] = {}  # the oldest first
 
@@ -32,16 +34,18 @@ class Setbacks:
         elif was_paused and grant.state is State.ACTIVE and (address := address_of(stream.to)):
             last = self.latest.get(address)
             if last and last.stream == stream.name:
-                self.latest[address] = replace(last, lasted_s=time.time() - last.at)
+                self.latest[address] = replace(last, lasted_s=time.monotonic() - last.at)
 
     def last(self, is_wanted: Callable[[IPv4Address | IPv6Address], bool]) -> Setback | None:
-        return next((each for address, each in reversed(self.latest.items()) if is_wanted(address)), None)
+        """Gives it with its Unix time, by the wall clock as it now stands."""
+        last = next((each for address, each in reversed(self.latest.items()) if is_wanted(address)), None)
+        return last and replace(last, at=last.at + time.time() - time.monotonic())
 
     def _note(self, stream: Stream, kind: SetbackKind, cause: Cause | None) -> None:
         self.counts[kind] += 1
         if address := address_of(stream.to):
             self.latest.pop(address, None)
-            self.latest[address] = Setback(kind, time.time(), stream.name, cause and replace(cause, group=None))
+            self.latest[address] = Setback(kind, time.monotonic(), stream.name, cause and replace(cause, group=None))
         if len(self.latest) > MAX_ADDRESSES:
             self.since = self.latest.pop(next(iter(self.latest))).at
 
