@@ -10,7 +10,7 @@ from airfare.model.stream import State
 from airfare_video.viewers.bid import Bid
 from airfare_video.viewers.booking import Status
 from airfare_video.viewers.viewer import Viewer
-from tests.video.home import Home, fetch, in_a_loop, origin, server, until
+from tests.video.home import Home, fetch, in_a_loop, origin, server, until, until_told
 from tests.video.test_households import two_screens
 from tests.video.test_interventions import TERMS, after_a_restart
 from tests.video.test_streams import NarrowPath, write_one_rendition
@@ -206,3 +206,87 @@ async def test_another_lone_playlist_does_not_get_the_ladder_from_before_a_resta
                 await fetch(player, f"/{kbps}{separator}a.m3u8"), await player.head(f"/{kbps}{separator}a.ts")
             while last_base_kbps(home) != 1.25 * rates[-1]:
                 await asyncio.sleep(0.02)
+
+
+@in_a_loop
+async def test_a_title_that_states_only_the_rate_of_its_sound_is_booked_at_that_of_its_segments(tmp_path):
+    write_lone_playlist(tmp_path / "film.m3u8", 800)
+    (tmp_path / "master.m3u8").write_text("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=140800\nfilm.m3u8\n")
+    async with origin(tmp_path, home := Home()) as player:
+        await fetch(player, "/master.m3u8"), await player.head("/film.ts")
+        assert last_base_kbps(home) == 1000
+
+
+@in_a_loop
+async def test_a_file_is_booked_as_the_title_that_lists_it_and_not_as_another_in_its_folder(tmp_path):
+    write_one_rendition(tmp_path / "films", 340_000)
+    write_lone_playlist(tmp_path / "films/concert.m3u8", 2400)
+    async with origin(tmp_path, home := Home()) as player:
+        await fetch(player, "/films/concert.m3u8"), await player.head("/films/concert.ts")
+        assert last_base_kbps(home) == 3000
+        await fetch(player, "/films/manifest.mpd")
+        assert "mb=2400" in (await player.head("/films/concert.ts")).headers["CMSD-Dynamic"]
+
+
+@in_a_loop
+async def test_a_rendition_in_another_folder_does_not_become_the_base_layer_after_a_restart(tmp_path):
+    for kbps in 400, 1600:
+        (tmp_path / str(kbps)).mkdir()
+        write_lone_playlist(tmp_path / f"{kbps}/a.m3u8", kbps)
+    variants = (f"#EXT-X-STREAM-INF:BANDWIDTH={kbps}000\n{kbps}/a.m3u8\n" for kbps in (400, 1600))
+    (tmp_path / "master.m3u8").write_text("#EXTM3U\n" + "".join(variants))
+    async with server_of(tmp_path) as url:
+        async with origin(url, home := Home(), terms=TERMS) as player:
+            await fetch(player, "/master.m3u8"), await player.head("/400/a.ts")
+        async with origin(url, home := after_a_restart(home), terms=TERMS) as player:
+            await player.head("/400/a.ts"), await fetch(player, "/1600/a.m3u8"), await fetch(player, "/1600/a.ts")
+    assert last_base_kbps(home) == 500
+
+
+@in_a_loop
+async def test_a_film_has_room_in_the_ladder_of_a_household_whose_first_screen_plays_radio(tmp_path):
+    write_one_rendition(tmp_path / "radio", 20_000)
+    write_one_rendition(tmp_path / "film", 1_540_000)
+    async with origin(tmp_path, home := Home()) as player:
+        await fetch(player, "/screen/kitchen/radio/low-01.m4s")
+        await fetch(player, "/screen/lounge/film/manifest.mpd")
+        await until(lambda: home.running()[-1]["ladder"][-1][0] >= 2100)
+
+
+@in_a_loop
+async def test_a_household_that_changes_to_a_lighter_title_gives_its_heavy_base_layer_back(tmp_path):
+    write_one_rendition(tmp_path / "light", 340_000)
+    write_one_rendition(tmp_path / "heavy", 1_140_000)
+    async with origin(tmp_path, home := NarrowPath(), terms=TERMS) as player:
+        await fetch(player, "/heavy/low-01.m4s")
+        await fetch(player, "/light/manifest.mpd"), await player.post("/heavy/manifest.mpd")
+        await until(lambda: [each["ladder"][0][0] for each in home.running()] == [500])
+
+
+@in_a_loop
+async def test_a_film_goes_on_although_another_player_in_its_home_was_refused_a_heavier_title(tmp_path):
+    write_one_rendition(tmp_path / "light", 340_000)
+    write_one_rendition(tmp_path / "heavy", 1_540_000)
+    async with origin(tmp_path, NarrowPath(), terms=TERMS) as player:
+        await fetch(player, "/light/low-01.m4s")
+        await until_told(player, "Airfare-State", "refused", "/heavy/manifest.mpd")
+        assert await fetch(player, "/light/low-02.m4s")
+
+
+@in_a_loop
+async def test_a_new_viewer_waits_while_a_household_is_between_two_streams(tmp_path, monkeypatch):
+    monkeypatch.setattr("airfare_video.viewers.booking.GIVING_WAY_S", 30)
+    write_one_rendition(tmp_path / "light", 340_000)
+    write_one_rendition(tmp_path / "heavy", 1_140_000)
+    async with origin(tmp_path, home := Home(), terms=TERMS) as player:
+        home.kbps = 500
+        await fetch(player, "/light/low-01.m4s")
+        home.decides.clear()
+        await fetch(player, "/heavy/manifest.mpd")
+        await until(lambda: len(home.starts) == 2)
+        await fetch(player, "/to/neighbour/light/manifest.mpd")
+        await asyncio.sleep(0.5)
+        asked = len(home.starts)
+        home.decides.set()
+        await until(lambda: len(home.running()) == 2)
+    assert asked == 2

@@ -18,6 +18,7 @@ from airfare_video.manifests.title import (
     HEADROOM,
     Part,
     Title,
+    Track,
     folder_of,
     is_from_a_sample,
     path_of,
@@ -119,12 +120,30 @@ class Titles:
             return self.viewer(ask, title)
         around = [each for each in ask.household.viewers_at(ask.screen) if ask.ref.startswith(each.title.folder)]
         if suffix_of(ask.ref) == ".m3u8":  # Each lone playlist is a title of its own.
-            around = [each for each in around if each.title.renditions]
+            around = [each for each in around if _has_playlist(each.title, ask.ref)]
         if around:
-            return max(around, key=lambda viewer: len(viewer.title.folder))
-        if manifests := await in_thread(find_manifest):  # A film has 30,000 files.
-            return self.viewer(ask, await self._title_that_lists(ask, manifests))
+            return await self._nearest(ask, around)
+        manifests = await in_thread(find_manifest)  # A film has 30,000 files.
+        if manifests and (title := await self._title_that_lists(ask, manifests)):
+            return self.viewer(ask, title)
         return await self._viewer_without_manifest(ask)
+
+    async def _nearest(self, ask: Ask, viewers: list[Viewer]) -> Viewer:
+        """Of several in the file's nearest folder, the one whose title lists it, or else the first."""
+        folder = max((each.title.folder for each in viewers), key=len)
+        nearest = [each for each in viewers if each.title.folder == folder]
+        if len({each.title.ref for each in nearest}) > 1 and not self.catalogue.source.transcodes:
+            for viewer in nearest[:MAX_SEARCHED]:
+                with suppress(VideoError):
+                    if await self._lists(ask, viewer.title):
+                        return viewer
+        return nearest[0]
+
+    async def _lists(self, ask: Ask, title: Title) -> bool:
+        if suffix_of(ask.ref) == ".m3u8":
+            return _has_playlist(title, ask.ref)
+        title = title if title.renditions else replace(title, sounds=(Track(0, title.ref),))
+        return await self.renditions(ask, title).track_of(Part(ask.ref)) is not None
 
     async def _viewer_without_manifest(self, ask: Ask) -> Viewer:
         """The playlist is a title by itself, or this origin has restarted since the player read its manifest."""
@@ -132,11 +151,10 @@ class Titles:
         if listers := [each for each in known if _has_playlist(each.title, ask.ref)]:
             return listers[0]
         is_playlist = suffix_of(ask.ref) == ".m3u8"  # A segment may end a pause, but this may open another title.
-        is_elsewhere = bool(known) and not ask.ref.startswith(known[-1].title.folder)
-        has_moved_on = (is_playlist and is_elsewhere) or any(each.title.renditions for each in known)
         earlier = self._ladder_before_pause(ask)
-        if not (earlier or has_moved_on):
-            earlier = await ask.household.reservation.ladder_before_restart(not is_playlist)
+        if not (earlier or any(each.title.renditions for each in known)):
+            reservation = ask.household.reservation
+            earlier = known[0].bid.ladder if known else await reservation.ladder_before_restart(not is_playlist)
         title = Title(ask.ref, (), assumed_kbps=tuple(max(1, int(kbps / HEADROOM)) for kbps, _ in earlier or ()))
         if is_playlist and not self.catalogue.source.transcodes:
             kbps = await self.catalogue.sampled_kbps(ask.ref, ask.credentials)
@@ -154,17 +172,15 @@ class Titles:
         ladders = [self._watched.get((ask.household.reservation.place, hash(folder))) for folder in folders]
         return next(filter(None, reversed(ladders)), None)
 
-    async def _title_that_lists(self, ask: Ask, manifests: list[str]) -> Title:
-        """If none is found to list the file, it is the one whose name is most like the file's."""
+    async def _title_that_lists(self, ask: Ask, manifests: list[str]) -> Title | None:
+        """If none is found to list a segment, it is the one whose name is most like the segment's."""
         manifests = sorted(manifests, key=lambda ref: -len(commonprefix([ref, ask.ref])))  # noqa: RUF071
-        for ref in manifests[:MAX_SEARCHED] if len(manifests) > 1 else ():
+        is_playlist = suffix_of(ask.ref) == ".m3u8"
+        for ref in manifests[:MAX_SEARCHED] if len(manifests) > 1 or is_playlist else ():
             with suppress(VideoError):
-                title = await self.read(ask, ref)
-                if _has_playlist(title, ask.ref):
+                if await self._lists(ask, title := await self.read(ask, ref)):
                     return title
-                if await self.renditions(ask, title).track_of(Part(ask.ref)) is not None:
-                    return title
-        return await self.read(ask, manifests[0])
+        return None if is_playlist else await self.read(ask, manifests[0])
 
     def open_file(self, ask: Ask, title: Title, part: Part) -> AbstractAsyncContextManager[Body]:
         return self.catalogue.source.open(part, ask.credentials)
@@ -193,4 +209,5 @@ class Titles:
 
 
 def _has_playlist(title: Title, ref: str) -> bool:
-    return any(isinstance(track.playlist, str) and path_of(track.playlist) == path_of(ref) for track in title.tracks)
+    playlists = *(track.playlist for track in title.tracks), *title.spare_playlists
+    return any(isinstance(each, str) and path_of(each) == path_of(ref) for each in playlists)

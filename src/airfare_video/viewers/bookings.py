@@ -193,12 +193,24 @@ class Bookings:
         name = self._names.new(self._interventions[Recipient.at(place.address, place.to)].has_left)
         match = Match("tcp", source_port=place.server_port, destination=place.address, borrows=Borrowing.FIRST)
         stream = Stream(name, place.to, ladder, asked_at, self.terms.priority, weight, match=match)
-        booking = Booking(self._client, stream, audience, on_change, self._interventions, replaces, self._startup)
+        booking = Booking(
+            self._client,
+            stream,
+            audience,
+            on_change,
+            self._interventions,
+            replaces,
+            self._startup,
+            self._is_air_reclaimed,
+        )
         self._running[booking.task] = booking
         booking.task.add_done_callback(self._on_ended)
         if self.relay_shapes:
             self._check_is_due.set()
         return booking
+
+    def _is_air_reclaimed(self) -> bool:
+        return any(booking.is_reclaiming_air for booking in self._running.values())
 
     def _on_ended(self, task: "asyncio.Task[None]") -> None:
         if (booking := self._running.pop(task)).was_admitted:

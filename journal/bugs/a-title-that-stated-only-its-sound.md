@@ -1,0 +1,11 @@
+# A title that stated only its sound's bitrate could not play
+
+**Found by** a tester of the origin, at `7ae0cc0f`. ffmpeg states 141 kbps for a film of 943 if the picture has no set bitrate. It was paced at 200.
+
+**Cause.** Any rate over 5 kbps was believed.
+
+**Fix.** An HLS title that states at most 710 kbps, which is the most for AC-3, is sampled. A sample a quarter above the stated peak replaces it.
+
+**Cost.** Up to six more requests for each rendition of such a title every 20 s.
+
+**Test.** `tests/video/test_true_bookings.py`.

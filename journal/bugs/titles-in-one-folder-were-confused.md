@@ -1,0 +1,9 @@
+# A film was booked as another title of its folder
+
+**Found by** a tester of the origin, at `7ae0cc0f`. A concert of 2,500 kbps was paced at a talk's 500.
+
+**Cause.** A file belonged to the latest viewer in its folder, or to the first manifest there.
+
+**Fix.** It belongs to the title that lists it. A playlist that none lists is a title of its own.
+
+**Test.** `tests/video/test_true_bookings.py`.
