@@ -54,3 +54,14 @@ def test_a_single_fall_preempts_no_more_streams_than_it_must(full):
     full.link("bc", 180_000)
     full.run(1.5)
     assert 0.945 < full.load("ab", "bc") <= MAX_LOAD
+
+
+def test_a_deep_dip_that_is_over_preempts_nobody_in_a_later_overload():
+    bench = Bench()
+    bench.link("ab", 10_000)
+    paths = [bench.start("ab", FLAT, delay_s=0.5) for _ in range(8)]
+    bench.run(10)
+    for kbps, seconds in (700, 1), (10_000, 1.7), (4000, 0.4), (3500, 0.4), (3000, 0.4), (2500, 0.4):
+        bench.link("ab", kbps)
+        bench.run(seconds)
+    assert all(path.sending for path in paths[:4])

@@ -87,7 +87,6 @@ def test_a_guard_preempts_no_stream_for_a_larger_one_that_the_rest_of_the_group_
     assert {rate.state for rate in rates(lines, "second")} == {State.ACTIVE}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-guard-preempted-the-wrong-stream.md")
 def test_a_guard_whose_far_steward_is_late_preempts_no_stream_for_one_that_the_group_shuts_out():
     way = [link(ends, channel=10 + n) for n, ends in enumerate([*pairwise("abcdefg"), "ux", "uy", "uz"])]
     links = *way, link("gr", 20), link("rv", ((0, 20), (FADE_AT, 3.3))), *chain("rstu")
@@ -97,6 +96,27 @@ def test_a_guard_whose_far_steward_is_late_preempts_no_stream_for_one_that_the_g
     )
     scenario = mesh(links, *starts, Crash(FADE_AT, "u"), ladders=ladders, control=Control(110, 0), duration_s=30)
     assert {rate.state for rate in rates(Simulation(scenario).finish(), "second")} == {State.ACTIVE}
+
+
+def test_a_relay_that_stands_in_for_its_steward_preempts_nobody_before_it_knows_the_rest_of_the_group():
+    """On gh alone the large stream fits, and the last does not. With hi, it is the other way round."""
+    radios = [link("h" + leaf, channel=20 + n) for n, leaf in enumerate("xyz")]
+    links = link("gh", ((0, 10), (16.49, 1.5))), link("hi", 20), *radios
+    starts = start(6, "gi", "first", "600"), start(7, "gi", "large", "800"), start(8, "gh", "last")
+    ladders = LADDERS | {str(kbps): ((kbps, 50.0),) for kbps in (600, 800)}
+    simulation, lines = kept_promises(mesh(links, *starts, ladders=ladders, control=Control(150, 0), duration_s=22))
+    assert simulation.grant("large").state is State.PREEMPTED
+    assert {rate.state for rate in rates(lines, "last")} == {State.ACTIVE}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-stand-in-preempted-too-soon.md")
+def test_a_guard_whose_buffer_fills_within_a_round_trip_preempts_no_stream_for_one_that_the_group_shuts_out():
+    radios = [link("i" + leaf, channel=20 + n) for n, leaf in enumerate("xyz")]
+    links = link("gh", ((0, 12), (16.49, 0.85))), link("hi", 20), *radios
+    starts = start(6, "gi", "large", "800"), start(7, "gh", "small"), start(8, "gh", "huge", "9000")
+    ladders = LADDERS | {str(kbps): ((kbps, 50.0),) for kbps in (800, 9000)}
+    lines = Simulation(mesh(links, *starts, ladders=ladders, control=Control(180, 0), duration_s=22)).finish()
+    assert {rate.state for rate in rates(lines, "small")} == {State.ACTIVE}
 
 
 def test_a_guard_preempts_no_stream_for_one_of_its_size_that_a_slow_neighbouring_link_shuts_out():

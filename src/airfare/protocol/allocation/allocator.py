@@ -66,6 +66,7 @@ class Allocator:
         self._watching: dict[Path, None] = {}  # the paths whose rulings describe their groups
         self._queued_for: set[Group] = set()  # where an upper layer would only have to be cut for the next start
         self._queue_moved_at = -math.inf
+        self.inherited_fall_at = -math.inf  # of a capacity, if the last steward had yet to settle that
         self.is_pressed = False  # whether a base layer waits for airtime
 
     def set_hearing(self, relay: int, heard: frozenset[int], changed_at: float) -> None:
@@ -242,6 +243,8 @@ class Allocator:
         self._preempted = shut_out(self._overloads.sinking)
         if self._overloads.note_preemptions(now, [group for path, group in self._preempted.items() if path.kept]):
             self._preempted = shut_out(self._overloads.sinking)
+        for path in [each for each in self._preempted if each not in before and self._may_await_the_roll(each, now)]:
+            del self._preempted[path]
         resumed = [path for path in before if path not in self._preempted]
         stopped = [path for path, group in self._preempted.items() if group is not before.get(path)]
         for path in resumed:
@@ -252,6 +255,17 @@ class Allocator:
         if stopped:  # Their rulings go out first, since no guard can preempt by itself.
             self._zone.changed = dict.fromkeys(stopped) | self._zone.changed
         self._aim(resumed + stopped)
+
+    def _may_await_the_roll(self, path: Path, now: float) -> bool:
+        """Whether a new steward has yet to hear from some rivals, and could still preempt this path in time.
+
+        Their airtime may shut out a larger stream of a higher rank instead, and so leave room for this one.
+        """
+        due = self.inherited_fall_at + c.FIRST_CUT_BY_S - path.facts.delay_s
+        if now >= due or not path.kept or self._clearance(path, Clearance.BASES):
+            return False
+        self._alarm.by(due)
+        return True
 
     def _obey_radios(self, now: float) -> None:
         """A ceiling concerns all of a group's streams. So among hundreds, a new one has its base layer until a turn.

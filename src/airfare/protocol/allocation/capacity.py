@@ -51,6 +51,15 @@ class Readings:
             if at <= start:
                 return
 
+    def lowest_in_fading(self, start: float) -> float:
+        """Returns its lowest capacity from that time on. A dip that ended in one large step was a one-off."""
+        lowest = later = math.inf
+        for kbps in self.since(start):
+            if kbps * math.exp(FADE_CLIP) < later < math.inf:
+                break
+            lowest, later = min(lowest, kbps), kbps
+        return lowest
+
     def firm(self, now: float) -> float:
         """Returns a capacity that its present wobble cannot go below. It stands, so that layers need not change.
 

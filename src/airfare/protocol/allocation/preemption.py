@@ -9,7 +9,7 @@ second preemption on, only if it would have fitted throughout the last few secon
 
 Base layers that fill a group leave no margin, so in fading air each fall could come before the last preemption has
 reached its sender, and the overload would never end. A group in which that is happening is *sinking*. Until its
-overload has ended, every stream is judged there by the lowest capacities of the last few seconds.
+overload has ended, every stream is judged there by the lowest capacities to which fading has lately taken its links.
 """
 
 from collections.abc import Callable, Collection, Iterable
@@ -112,11 +112,17 @@ def _go_down(
         return link.cost and 1 / min(link.readings.since(now - HOLD_DOWN_S))
 
     @cache
+    def sinking_cost(link: Link) -> float:
+        return link.cost and 1 / link.readings.lowest_in_fading(now - HOLD_DOWN_S)
+
+    @cache
     def shares(route: Route) -> list[tuple[Group, float, float]]:
         worst = by_group({link: worst_cost(link) for link in route.links})
-        return [(group, share, worst[group]) for group, share in route.shares.items() if share and group in crowded]
+        sunk = by_group({link: sinking_cost(link) for link in route.links}) if sinking else {}
+        judged = {group: sunk[group] if group in sinking else share for group, share in route.shares.items()}
+        return [(group, share, worst[group]) for group, share in judged.items() if share and group in crowded]
 
-    loads = dict.fromkeys(crowded, (0.0, 0.0))  # at the present capacities, and at the lowest of the hold-down
+    loads = dict.fromkeys(crowded, (0.0, 0.0))  # as it is judged, and at the lowest capacities of the hold-down
     left_out: dict[Path, Group] = {}
     for _, paths in groupby(ranked, attrgetter("stream")):
         breathe()
@@ -127,8 +133,7 @@ def _go_down(
                 (g, loads[g][0] + kbps * share, loads[g][1] + kbps * worst) for g, share, worst in shares(path.route)
             ]
             for group, load, worst_load in after:
-                judged = worst_load if group in sinking else load
-                if judged > ROOMY_LIMIT and not _fits(path, path in preempted, judged, worst_load):
+                if load > ROOMY_LIMIT and not _fits(path, path in preempted, load, worst_load):
                     left_out[path] = group
                     if group is path.blocked_in:
                         break

@@ -77,7 +77,8 @@ OWN_STEWARD_S = 0.05  # a steward on the same relay has this long to do so first
 SLIGHT_EXCESS = (
     0.04  # a guard leaves so little overload to a steward whose answer is not yet due, as it may not be real
 )
-SUCCESSION_HOPS = 10  # a new steward's announcement, a rival's claims and its cut take two each, and the way home four
+JOINING_HOPS = 4  # a new steward's announcement takes two to reach a rival, and the rival's claims two to come back
+SUCCESSION_HOPS = JOINING_HOPS + 6  # its cut then takes two more, and the way home four
 SETTLING_S = 1.35  # from a guard's reading of a fall, the longest that a steward puts off its cut
 CUT_SLACK_S = 0.15  # a guard's own cut reaches the sender this long before the promised time
 HANDOVER_S = 0.5  # it stands this long after the steward has settled the fall, for the steward's cuts to take over

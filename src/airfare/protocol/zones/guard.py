@@ -96,6 +96,10 @@ class Guard:
         """Whether that steward has yet to settle a fall."""
         return membership in self._reports and self._reports[membership].fell_from_kbps > self._kbps > 0
 
+    def unsettled_falls(self) -> list[float]:
+        """Returns the earliest time at which each may have begun."""
+        return [report.fell_at - SURVEY_S for membership, report in self._reports.items() if self.awaits(membership)]
+
     def remove(self, flow: Flow) -> None:
         for flows in self.outgoing, self.incoming, self.orphans, self._held_back:
             flows.pop(flow, None)
@@ -275,7 +279,7 @@ class Guard:
             added = self._added_airtime(report.fell_from_kbps)
             if added >= c.THINNING_AIRTIME:
                 may_preempt, report.held_for = True, report.question
-                is_late |= self._has_queued_too_many_bases(report)
+                is_late |= self._has_passed(self._half_full_at(report))
                 room = max(1 - report.news.load, 0) if report.news else 0
                 for flow, layers in cheapest_cuts(self.outgoing, (added - room) * self._kbps).items():
                     self._apply(flow, flow.own_cut, min(flow.own_thinning, layers))
@@ -293,26 +297,36 @@ class Guard:
                         report.held_for = report.question
                     for flow, layers in cuts.items():
                         self._apply(flow, min(flow.own_cut, layers), flow.own_thinning)
+            if not membership.zone.is_ours:
+                self._ask_rivals_before(min(due if exposed else math.inf, self._half_full_at(report)), membership)
             if exposed and now < max(due, answered_by):
                 self._deadline.by(due if now < due else answered_by)
             if exposed and self._load_at_base_layers(added, load) > MAX_LOAD:
                 settled_by = max(report.fell_at + c.SETTLING_S + membership.zone.delay_s, membership.excused_until)
-                if now < settled_by:
-                    self._deadline.by(settled_by)
-                else:  # The steward may have been lost after its receipt, and only a steward can cut rivals.
+                if self._has_passed(settled_by):  # The steward may be lost, and only a steward can cut rivals.
                     self._listener.stand_in()
         if may_preempt or is_late:
             self._preempt((left_out if is_late else surely_left_out)(self.outgoing, MAX_LOAD * self._kbps))
         self._review_falls()
 
-    def _has_queued_too_many_bases(self, report: _Report) -> bool:
-        """Whether base layers have filled half the buffer since the fall. If not, it looks again when they will."""
-        if (excess_kbps := base_kbps(self.outgoing) - self._kbps) <= 0:
-            return False
-        due = report.fell_at + c.QUEUED_BASES_S * report.fell_from_kbps / excess_kbps
-        if self._clock.now < due:
-            self._deadline.by(due)
-        return self._clock.now >= due
+    def _has_passed(self, time: float) -> bool:
+        """Whether this time has passed. If it has not, `_hold_back` is called again then."""
+        if self._clock.now < time:
+            self._deadline.by(time)
+        return self._clock.now >= time
+
+    def _half_full_at(self, report: _Report) -> float:
+        """Returns when base layers will have filled half the buffer since the fall."""
+        excess_kbps = base_kbps(self.outgoing) - self._kbps
+        return report.fell_at + c.QUEUED_BASES_S * report.fell_from_kbps / excess_kbps if excess_kbps > 0 else math.inf
+
+    def _ask_rivals_before(self, due: float, membership: Membership) -> None:
+        """If the guard would have to guess whom to preempt at that time, its relay becomes a steward, and finds out."""
+        room_kbps = MAX_LOAD * self._kbps
+        if left_out(self.outgoing, room_kbps) != surely_left_out(self.outgoing, room_kbps):
+            roll_call_s = c.JOINING_HOPS * self.peer.trips.delay_s + c.URGENT_PATIENCE_S
+            if self._has_passed(max(due - roll_call_s, membership.excused_until)):
+                self._listener.stand_in()
 
     def _preempt(self, flows: Collection[Flow]) -> None:
         """Preempts these flows, and no others."""

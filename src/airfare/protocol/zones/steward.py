@@ -73,6 +73,10 @@ class Steward:
         self._check_alarm = self._alarm(self._check_on_members)
         self._tidy_alarm = self._alarm(self._tidy)
 
+    def inherit_fall(self, fell_at: float) -> None:
+        """Takes in that a link of this relay fell at that time, and that no steward has settled it."""
+        self._allocator.inherited_fall_at = fell_at
+
     def admit(self, session: int, mailbox: Mailbox) -> Member:
         member = Member(session, mailbox, self._clock.now)
         mailbox.read = lambda changes: self._worker.read(partial(self._read, member, changes))

@@ -214,6 +214,8 @@ class Zones:
         on_change = self._channels[channel].review_soon
         is_cable = channel > MAX_CHANNEL and self._channels[channel].neighbourhood.survey.has_cables
         self._stewards[zone.id] = Steward(zone, self._peers, self._policy, self.post.send, on_change, is_cable=is_cable)
+        if falls := [at for guard in self._channels[channel].guards.values() for at in guard.unsettled_falls()]:
+            self._stewards[zone.id].inherit_fall(min(falls))
         return zone
 
     def leave_office(self, zone: Zone) -> None:
