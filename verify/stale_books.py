@@ -52,6 +52,9 @@ def _differences(relays: dict[str, Zones]) -> Iterator[str]:
 def _of_paths(steward: Steward, relays: dict[str, Zones]) -> Iterator[str]:
     for record in steward._books._records.values():
         members = [entry.member for entry in record.entries.values()]
+        for member in members:
+            if member.is_present and member.card.name not in relays:
+                yield f"believes the claims of {member.card.name}, which is not running"
         if not all(each.has_ended or (each.is_present and each.card.name in relays) for each in members):
             continue  # The claims of a silent member stand on purpose.
         flows: list[Flow] = [

@@ -4,7 +4,7 @@ import pytest
 
 from airfare.model.stream import State
 from airfare_lab.chaos import stage
-from airfare_lab.scenario import Crash, Restart
+from airfare_lab.scenario import Crash, Restart, Stop
 from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import kept_promises, link, mesh, rates, start
 from verify.stale_books import stale_facts
@@ -32,6 +32,14 @@ def test_a_fade_between_two_crashes_of_its_guard_counts_once_and_preempts_nobody
     starts = *(start(1 + n / 10, "pd", f"s{n}", "news") for n in range(3)), start(6, "hv", "bystander", "news")
     _, lines = kept_promises(mesh(links, *starts, Crash(10, "p"), Restart(12, "p"), Crash(35, "p"), duration_s=48))
     assert {rate.state for rate in rates(lines, "bystander")} == {State.ACTIVE}
+
+
+def test_a_stream_that_is_stopped_as_its_last_relay_dies_gives_its_airtime_back():
+    links = link("hv", 0.9), link("hw", 0.9), link("hx", channel=6), link("hy", channel=7)
+    events = start(1, "hv", "old"), Crash(10, "v"), Stop(10, "old"), start(30, "hw", "new")
+    simulation = Simulation(mesh(links, *events))
+    assert not stale_facts(simulation)
+    assert simulation.grant("new").state is State.ACTIVE
 
 
 @pytest.mark.slow

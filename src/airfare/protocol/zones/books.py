@@ -86,6 +86,11 @@ class Books:
         self._entries: defaultdict[Member, dict[int, _Entry]] = defaultdict(dict)  # by slot
         self._leads: defaultdict[Member, dict[int, Lead]] = defaultdict(dict)
 
+    def claimants_of_leftovers(self) -> list[Member]:
+        """Returns the members whose claims no lead lists, so that nobody else would report their failure."""
+        records = [record for record in self._records.values() if record.leftovers]
+        return list({entry.member: None for record in records for entry in _unlisted(record)})
+
     def has_claims_by(self, member: Member) -> bool:
         return bool(self._entries.get(member))
 
@@ -294,12 +299,16 @@ class Books:
         self._allocator.set_path(path)
 
 
+def _unlisted(record: _Record) -> list[_Entry]:
+    listed = record.chief.lead.stamps if record.chief else ()
+    return [entry for stamp, entry in record.entries.items() if stamp not in listed]
+
+
 def _held(record: _Record) -> int:
     """Returns the bound on the sender. Any lead may be from a contact that has left unheard, so none rules alone."""
     if record.chief and record.is_plain:
         return min(record.chief.held, len(record.terms.rates))
-    listed = record.chief.lead.stamps if record.chief else ()
-    unlisted = [entry.held for stamp, entry in record.entries.items() if stamp not in listed]
+    unlisted = [entry.held for entry in _unlisted(record)]
     return min(max([0, *unlisted, *[tenure.held for tenure in record.tenures.values()]]), len(record.terms.rates))
 
 

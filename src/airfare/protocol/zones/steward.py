@@ -67,6 +67,7 @@ class Steward:
         self._sessions: dict[int, tuple[RemoteMailbox, Member]] = {}
         self._ended: dict[int, None] = {}  # sessions, oldest first
         self._unread: dict[Member, list[Change]] = {}  # mail that has overtaken its member's first card
+        self._had_leftovers: list[Member] = []  # at the last check
         self._owned_a_link_at = math.inf
         self._duplicate_seen_at = math.inf
         self._is_closed = False
@@ -215,13 +216,19 @@ class Steward:
         return c.PRESSED_CHECK_S if self._allocator.is_pressed else c.CHECK_S + 2 * self._peers.loss_allowance_s
 
     def _check_on_members(self) -> None:
-        """Calls the guards that have sent nothing lately. If a link's receiver fails, its guard says so."""
+        """Calls the guards that have sent nothing lately. If a link's receiver fails, its guard says so.
+
+        A guard that has closed the flow no longer does, so whoever has had a leftover for two checks is called too.
+        """
+        earlier, self._had_leftovers = self._had_leftovers, self._books.claimants_of_leftovers()
+        members = [member for member in self._had_leftovers if member in earlier and member.is_present]
         for link in self._links:
             self._check_alarm.within(self._check_s / 2)
             present = [member for end in link.ends if (member := self._roll.members.get(end)) and member.is_present]
-            for member in present if self._allocator.is_pressed else present[:1]:
-                if self._clock.now >= member.heard_at + self._check_s / 2:
-                    self._roll.call(member)
+            members += present if self._allocator.is_pressed else present[:1]
+        for member in members:
+            if self._clock.now >= member.heard_at + self._check_s / 2:
+                self._roll.call(member)
 
     def _on_presence(self, member: Member) -> None:
         self._links.on_presence(member)
