@@ -2,7 +2,8 @@
 
 import asyncio
 import math
-from contextlib import AsyncExitStack, ExitStack, asynccontextmanager
+import time
+from contextlib import AsyncExitStack, ExitStack, asynccontextmanager, suppress
 
 import msgspec
 import pytest
@@ -235,3 +236,18 @@ def test_paced_subscriptions_quicken_for_as_long_as_heartbeats_meet_no_queue(que
         return len(connection._next_changes())
 
     assert (asyncio.run(story()) > 20) == is_quicker
+
+
+def test_heartbeats_that_keep_arriving_a_second_old_renew_no_rate(play, monkeypatch):
+    async def story(home, client):
+        async with following(home, client, "news") as (_, changes):
+            monkeypatch.setattr("airfare.client.feed.QUIET_S", 1.5)
+            await home.tell(alive=True, open_s=100)
+            began = time.monotonic()
+            while changes.empty():
+                with suppress(ConnectionError):
+                    await home.tell(alive=True, open_s=99 + time.monotonic() - began)
+                await asyncio.sleep(0.05)
+            assert changes.get_nowait().state is State.STALLED
+
+    play(story)
