@@ -64,7 +64,7 @@ async def read_body(request: web.Request, shape: type[Body]) -> Body:
 
 
 async def _whole_body(request: web.Request) -> bytes:
-    if request.content.is_eof():
+    if request.content.is_eof() or UNFINISHED not in request.app:
         return await request.read()
     if request.app[UNFINISHED].locked():
         raise Unfinished
