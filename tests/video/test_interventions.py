@@ -1,6 +1,8 @@
 """The origin never undoes an operator's cap or stop."""
 
 import asyncio
+import time
+from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
@@ -177,3 +179,26 @@ async def test_a_stop_that_has_had_its_time_does_not_count_again_when_the_relays
             home.ended_s = 0
             await searches(3)
             assert await stream_of(player) == name
+
+
+@in_a_loop
+async def test_a_stop_counts_after_a_restart_although_the_household_had_a_later_stream_by_then(title):
+    async with origin(title, home := Home(), terms=TERMS) as player:
+        first = await stream_of(player)
+    async with origin(title, home := after_a_restart(home), terms=TERMS) as player:
+        await stream_of(player)
+    home.by_asker.remove(first)
+    home.grant(State.STOPPED)
+    async with origin(title, after_a_restart(home), terms=TERMS) as player:
+        assert (await player.head("/small.m4s")).status == 410
+
+
+@in_a_loop
+async def test_a_pause_of_the_origin_is_not_taken_for_its_viewers_leaving(title, monkeypatch):
+    async with origin(title, home := Home(), terms=TERMS) as player:
+        home.cap_of[await stream_of(player)] = 1000
+        later = SimpleNamespace(monotonic=lambda: time.monotonic() + 2 * TERMS.idle_s)
+        for module in "audience", "household":
+            monkeypatch.setattr(f"airfare_video.viewers.{module}.time", later)
+        await asyncio.sleep(1)
+        assert home.cap_in_force(await stream_of(player)) == 1000

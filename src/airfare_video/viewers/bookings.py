@@ -190,7 +190,8 @@ class Bookings:
         replaces: Booking | None = None,
     ) -> Booking:
         weight = min(1e6, self.terms.weight * audience)
-        name = self._names.new(self._interventions[Recipient.at(place.address, place.to)].has_left)
+        its = self._interventions[Recipient.at(place.address, place.to)]
+        name = self._names.new(its.has_left, is_after_stop=its.stopped_serial >= max(its.resumed_serial, 1))
         match = Match("tcp", source_port=place.server_port, destination=place.address, borrows=Borrowing.FIRST)
         stream = Stream(name, place.to, ladder, asked_at, self.terms.priority, weight, match=match)
         booking = Booking(

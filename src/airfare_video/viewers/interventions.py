@@ -2,7 +2,8 @@
 
 All of it can be rebuilt from the relay's listing and from `Leavings`, so it outlasts the origin's restart:
 
-- A stream's name says which origin and which run started it, and in what order.
+- A stream's name says which origin and which run started it, and in what order. It also marks the first stream
+  after an operator's stop has had its time.
 - The origin stops its streams with their askers, so a stop with none is an operator's.
 - The origin caps its streams with its own numbers, which never replace an operator's cap. A copy of an operator's cap
   has its `Limit.rank` as that number.
@@ -34,15 +35,16 @@ class Names:
 
     def __init__(self, origin: str) -> None:
         prefix = f"video-{hashlib.sha256((origin or secrets.token_hex()).encode()).hexdigest()[:16]}-"
-        self.parse = re.compile(prefix + "[0-9a-f]{8}-(?P<serial>[0-9a-f]{12})(?P<afresh>n?)").fullmatch
+        rest = "[0-9a-f]{8}-(?P<serial>[0-9a-f]{12})(?P<afresh>n?)(?P<after_stop>s?)"
+        self.parse = re.compile(prefix + rest).fullmatch
         self.are_lasting = bool(origin)
         self.of_this_run = prefix + secrets.token_hex(4)
         self.serial = max(LEAST_RANK, time.time_ns() // 10**6)  # the highest so far, of any run that is known
 
-    def new(self, is_afresh: bool) -> str:
+    def new(self, is_afresh: bool, is_after_stop: bool = False) -> str:
         """`is_afresh` says that the household has stopped watching since its earlier streams."""
         self.serial += 1
-        return f"{self.of_this_run}-{self.serial:012x}{'n' * is_afresh}"
+        return f"{self.of_this_run}-{self.serial:012x}{'n' * is_afresh}{'s' * is_after_stop}"
 
 
 def asker_of(name: str) -> int:
@@ -85,6 +87,7 @@ class Intervention:
     limit: Limit = field(default_factory=Limit)
     stopped_at: float = -math.inf
     stopped_serial: int = 0
+    resumed_serial: int = 0  # of its first stream after the last stop that has had its time
     last_name: str = ""  # of its last stream of this run that the relay has saved
     has_left: bool = False  # since its last stream that the relay has saved
     earlier_ladder: Ladder | None = None  # of its last stream from an earlier run, whose manifest this run has not seen
@@ -125,12 +128,15 @@ class Interventions:
         if limit.rank > its.limit.rank or is_read_again:
             its.limit = limit
         # A crash or a pause of the relay makes a stop seem younger, so each counts once, and none that was outlived.
-        if is_operators_stop(session.grant) and its.stopped_serial < serial >= its.earlier_serial:
+        its.resumed_serial = max(its.resumed_serial, serial if name["after_stop"] else 0)
+        if is_operators_stop(session.grant) and its.stopped_serial < serial >= its.resumed_serial:
             its.stopped_at, its.stopped_serial = time.monotonic() - (session.ended_s or 0), serial
 
     def note_admission(self, stream: Stream) -> None:
         its = self[Recipient.of(stream)]
         its.last_name, its.has_left = stream.name, False
+        if (name := self._names.parse(stream.name)) and name["after_stop"]:
+            its.resumed_serial = int(name["serial"], 16)
 
     def note_leaving(self, recipient: Recipient) -> None:
         """A cap holds until its household stops watching. The serial that this skips outranks all its streams."""
