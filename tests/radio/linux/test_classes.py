@@ -12,11 +12,13 @@ from airfare.radio.linux.shaping.classes import (
     CATCH_UP_CHECKS,
     FILMS,
     FRAME_BYTES,
+    FRESH_LANES,
     GRANTED,
     HOUSEHOLDS,
     LANES,
     LAYERED_QUEUE_BYTES,
     LAYERED_QUEUE_S,
+    PLANS,
     POOLS,
     RESOLUTION,
     ROOT,
@@ -29,6 +31,7 @@ from airfare.radio.linux.shaping.classes import (
 from airfare.radio.linux.shaping.lending import Loan, Loans
 from airfare.radio.linux.shaping.limits import Limits
 from airfare.radio.linux.shaping.pace import Pace
+from airfare.radio.linux.shaping.rivals import Rivals
 
 FRAMING = 1242 / 1200  # of UDP over IPv4
 
@@ -205,15 +208,38 @@ def test_a_player_that_rests_alone_in_its_pool_can_take_its_grant_back_at_once()
     assert classes.tree[classes.tree[number].parent].ceiling_kbps >= film.kbps
 
 
-def test_a_download_has_a_lanes_turn_for_as_long_as_a_household_with_no_stream_downloads_beside_it():
-    classes, sent, number, lane = Classes(), Counter(), HOUSEHOLDS.start, LANES[3]
-    shapers = {number: Shaper(6300, layered=False, borrows=Borrowing.LAST, pool="mill")}
+def turns_beside(others):
+    """Whether a download has a lane's turn, after each reading in which these classes have had so many percent."""
+    classes, sent, number = Classes(), Counter(), HOUSEHOLDS.start
+    shapers, rivals = {number: Shaper(6300, layered=False, borrows=Borrowing.LAST, pool="mill")}, Rivals(classes)
+    classes.set_plan(PLANS.start, 50_000, 1)
     classes.change(shapers, [number], Loans())
 
     def is_equal_after(percent):
-        sent.update({ROOT: 100, lane: percent})
-        classes.note_rivals({each: sent[each] for each in classes.rivals()})
+        sent[ROOT] += 100
+        for each in others:
+            sent.update(dict.fromkeys((each, classes.tree[each].parent), percent / len(others)))
+        rivals.note({each: sent[each] for each in rivals.watched()})
         classes.change(shapers, [], Loans())
-        return classes.tree[number].quantum == classes.tree[lane].quantum
+        return classes.tree[number].quantum == classes.tree[LANES.start].quantum
 
-    assert list(map(is_equal_after, (0, 80, 0, 80, 80, 10, 1))) == [False] * 4 + [True, True, False]
+    return list(map(is_equal_after, (0, 80, 0, 80, 80, 10, 1)))
+
+
+@pytest.mark.parametrize("others", [LANES[3:4], LANES[:5], PLANS[:1]], ids=["one", "five", "one with a ceiling"])
+def test_a_download_has_a_lanes_turn_for_as_long_as_a_household_with_no_stream_downloads_beside_it(others):
+    assert turns_beside(others) == [False] * 4 + [True, True, False]
+
+
+def test_a_download_keeps_its_short_turn_beside_pages_and_calls():
+    assert not any(turns_beside([FRESH_LANES.start, SMALL]))
+
+
+def test_a_download_with_a_weight_under_1_has_a_shorter_turn_than_others():
+    classes, (light, usual) = Classes(), HOUSEHOLDS[:2]
+    shapers = {usual: Shaper(1000, False, Borrowing.LAST, "farm")}
+    classes.change(shapers, [usual], Loans())
+    classes.change(shapers | {light: Shaper(1000, False, Borrowing.LAST, "farm", weight=0.25)}, [light], Loans())
+    assert 4 * classes.tree[light].quantum == classes.tree[usual].quantum
+    classes.change(shapers, [light], Loans())
+    assert classes.tree[usual].quantum == FRAME_BYTES

@@ -2,13 +2,14 @@
 
 import pytest
 
-from airfare.model.stream import Borrowing, State, Stream
+from airfare.model.stream import State, Stream
 from airfare.protocol.ports import LinkUse
 from airfare.radio.capacity.estimator import Estimator
 from airfare.radio.capacity.health import Strain
 from airfare.radio.capacity.readings import Reading
 from airfare.radio.discovery import MAX_NEIGHBOURS
-from airfare.radio.linux.shaping.classes import HOUSEHOLDS, STREAMS, Classes, Shaper
+from airfare.radio.linux.datapath.htb import ByteFifo
+from airfare.radio.linux.shaping.classes import PLANS, STREAMS, Classes, Shaper
 from airfare.radio.linux.shaping.entrances import source_of
 from airfare.radio.linux.shaping.lending import Loans
 from tests.radio.linux.roofs import at_the_top
@@ -69,13 +70,12 @@ def test_a_sender_of_600_byte_payloads_gets_its_whole_grant():
     assert classes.tree[STREAMS.start].kbps >= 1000 * 642 / 600
 
 
-@open_bug("HTB sends a whole packet in each turn")
-def test_a_download_with_a_weight_under_1_has_a_shorter_turn_than_others():
-    classes, weights = Classes(), dict(zip(HOUSEHOLDS, (0.25, 1), strict=False))
-    shapers = {number: Shaper(1000, False, Borrowing.LAST, "farm", weight=each) for number, each in weights.items()}
-    classes.change(shapers, shapers, Loans())
-    light, usual = (classes.tree[number].quantum for number in shapers)
-    assert light < usual
+@open_bug("HTB sends a whole offloaded packet in each turn")
+def test_a_listed_household_with_a_weight_under_1_sends_no_more_than_its_turn():
+    classes = Classes()
+    classes.set_plan(PLANS.start, 50_000, 0.25)
+    light = classes.tree[PLANS.start]
+    assert isinstance(light.leaf, ByteFifo) and light.leaf.splits_above_bytes < 2 * light.quantum
 
 
 @open_bug("no link is learned as under 5% of its figure")

@@ -32,6 +32,7 @@ from airfare.radio.linux.shaping.classes import ROOT, Classes, Shaper
 from airfare.radio.linux.shaping.lanes import PLANNED, noting_plans, sets_of_noted_plans
 from airfare.radio.linux.shaping.lending import Loans
 from airfare.radio.linux.shaping.pace import UNPACED_KBPS, Pace, StreamKey
+from airfare.radio.linux.shaping.rivals import Rivals
 from airfare.radio.linux.shaping.rules import HEADERS
 from airfare.radio.linux.shaping.unclassed import LANDMARKS
 from airfare.radio.settings import MAX_PLAIN_LINKS
@@ -51,6 +52,7 @@ class _Fence:
         self.device = f"{DEVICE_PREFIX}{_number(link):08x}"
         self.classes = Classes()
         self.queue = Queue(self.device, self.classes.tree, LANDMARKS, channel)
+        self.rivals = Rivals(self.classes)
         self.plans: set[int] = set()  # the classes of the listed households that have taken the link
         self._link = link
         self._shapers: dict[int, Shaper] = {}  # of the streams from here that may take the link
@@ -98,6 +100,9 @@ class Fencing:
             if fence.classes.pace.shares != before.shares:
                 self._on_change()
         self._carried = carried, crossings, film_classes
+
+    def rivals(self) -> list[tuple[Queue, Rivals]]:
+        return [(fence.queue, fence.rivals) for fence in self._fences.values()]
 
     async def sent_bytes(self) -> dict[str, SentBytes]:
         counts = {int.from_bytes(each.key, sys.byteorder): each.bytes for each in await self._read("sent")}

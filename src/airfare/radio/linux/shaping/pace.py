@@ -46,7 +46,8 @@ class Pace(Struct, frozen=True):
     ungranted_kbps: float = math.inf  # the most for traffic with no grant, while it is throttled
     lanes: LaneCounts = LaneCounts()
     tiers: Mapping[int, float] = {}  # the most for such traffic in each tier of slower links that it has ever had
-    has_greedy_lane: bool = False  # A household with no stream is taking much of what is sent.
+    has_rivals: bool = False  # Households with no stream are taking much of what is sent (see `rivals`).
+    has_light_download: bool = False  # One from here has a weight under 1.
     splits_above_bytes: int = SEGMENT_ABOVE_BYTES  # A borrower's offloaded packets are split if they are larger.
 
     def carrying(
@@ -70,7 +71,12 @@ class Pace(Struct, frozen=True):
     @property
     def stream_terms(self) -> tuple[int, int, bool]:
         """All that the classes of the streams from here depend on."""
-        return self.kept_percent, self.splits_above_bytes, self.has_greedy_lane
+        return self.kept_percent, self.splits_above_bytes, self.has_long_turns
+
+    @property
+    def has_long_turns(self) -> bool:
+        """Whether the downloads from here have as long a turn as films and lanes."""
+        return self.has_rivals or self.has_light_download
 
     @property
     def spare_percent(self) -> int:
