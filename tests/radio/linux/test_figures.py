@@ -65,3 +65,13 @@ def test_an_idle_neighbour_with_no_figure_leaves_the_fence_up(tmp_path):
 
 def test_a_busy_neighbour_with_no_figure_is_not_held_to_anothers(tmp_path):
     assert fence_beside_a_base_layer(sector(tmp_path, "farm 9", "farm", "hill"), {"farm": 1000, "hill": 5000}) is None
+
+
+def test_a_router_whose_relay_has_stopped_keeps_its_figure_beside_a_base_layer(tmp_path):
+    def fence(*in_reach, **sent_kbps):
+        interface = sector(tmp_path, "farm 4\nhill 40", *in_reach)
+        interface.mesh_ways = {KernelRoute(1, ADDRESSES[name]) for name in ("farm", "hill")}
+        return fence_beside_a_base_layer(interface, sent_kbps)
+
+    assert 4000 < 0.9 * fence("farm", "hill", hill=30_000) < fence("farm", hill=30_000) <= 40_000
+    assert fence("farm", farm=4000) <= 4000

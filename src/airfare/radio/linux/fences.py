@@ -27,6 +27,7 @@ ASSUMED_KBPS = (
     64  # This much is added to the mix on the median link, which thus stands for traffic that has yet to come.
 )
 
+OTHER_ROUTERS = ""  # stands for all the routers in reach that are not known by name
 IDLE_KBPS, IDLE_S = 100, 10.0  # A link that has carried less than this for so long is idle.
 
 
@@ -61,7 +62,7 @@ class Fences:
         """Runs for ever. `sent_kbps` reads an interface's rates by MAC address, and sets their tiers."""
         while await self._has_mixes.wait():
             for interface, mix in list(self._mixes.items()):
-                mix.tiers = tiers_of(interface.radio_kbps)
+                mix.tiers = tiers_of(_links_of(interface))
                 tiers = {mac: tier for name, mac in interface.macs.items() if mac and (tier := mix.tiers.get(name))}
                 received, before = await sent_kbps(interface.settings.name, tiers), mix.slower_kbps
                 mix.kbps, mix.slower_kbps = (_by_neighbour(interface, by_mac) for by_mac in received)
@@ -91,7 +92,8 @@ class Fences:
 
     def pace(self, now: float, interface: Interface) -> tuple[float | None, dict[int, float]]:
         """Moves the interface's fence. Returns how fast it may send, or None for no limit, and its tiers' ceilings."""
-        links, fence, fastest_kbps = interface.radio_kbps, interface.fence, interface.fastest_kbps()
+        links, fence = _links_of(interface), interface.fence
+        fastest_kbps = links.get(OTHER_ROUTERS) or interface.fastest_kbps()
         carried = [(each, links[name]) for name, each in self._carried.items() if name in links]
         granted_kbps = sum(each.granted_kbps for each, _ in carried)
         sent = self._sent(interface, granted_kbps)
@@ -123,7 +125,7 @@ class Fences:
         return now < mix.unfenced_until
 
     def _sent(self, interface: Interface, granted_kbps: float) -> _Sent:
-        links, margin = interface.radio_kbps, interface.fence.margin
+        links, margin = _links_of(interface), interface.fence.margin
         median_kbps = median_low(links.values()) if links and interface.fence.bid else interface.fastest_kbps()
         if not ((mix := self._mixes.get(interface)) and mix.kbps):
             other_kbps = max(interface.sent_kbps / PACE_HEADERS - margin * granted_kbps, 0)
@@ -152,5 +154,14 @@ class Fences:
                     yield (neighbour.bid and neighbour.standing_bid(now)) or NO_BID
 
 
+def _links_of(interface: Interface) -> Mapping[str, float]:
+    """A router whose relay has stopped has no name, so it is taken to have the fastest figure in the capacity file."""
+    links, pace_kbps = interface.radio_kbps, interface.pace_kbps() or 0
+    is_faster = links and not interface.settings.mbps and pace_kbps > interface.fastest_kbps()
+    return links | {OTHER_ROUTERS: pace_kbps} if is_faster else links
+
+
 def _by_neighbour(interface: Interface, by_mac: Mapping[bytes, float]) -> dict[str, float]:
-    return {name: kbps for name, mac in interface.macs.items() if (kbps := by_mac.get(mac))}
+    named = {name: kbps for name, mac in interface.macs.items() if (kbps := by_mac.get(mac))}
+    measured = {mac for name, mac in interface.macs.items() if name in interface.radio_kbps}
+    return named | {OTHER_ROUTERS: sum(by_mac[mac] for mac in by_mac.keys() - measured)} if by_mac else {}

@@ -1,0 +1,13 @@
+# A fence held a stopped relay's router to the speed of other links
+
+**Found by** a reviewer of an earlier fix, by reading.
+
+**How it showed.** A capacity file says `farm 4` and `hill 40`, and hill's relay has stopped. Beside a stream that does not borrow, the whole interface was paced at under 4 Mbps.
+
+**The cause.** The earlier fix covered the plain pace. A fence still knew only the links to relays in reach, and charged every byte at their speed.
+
+**The fix.** While a route leads through a router that is no neighbour, the fence counts what goes to unknown MAC addresses as one more link, with the file's fastest figure.
+
+**The cost.** If the stopped router's link is slower than another absent one's, its airtime is counted too low.
+
+**The test.** `test_a_router_whose_relay_has_stopped_keeps_its_figure_beside_a_base_layer`.
