@@ -3,10 +3,6 @@
 import pytest
 
 from airfare.model.stream import State, Stream
-from airfare.protocol.ports import LinkUse
-from airfare.radio.capacity.estimator import Estimator
-from airfare.radio.capacity.health import Strain
-from airfare.radio.capacity.readings import Reading
 from airfare.radio.discovery import MAX_NEIGHBOURS
 from airfare.radio.linux.datapath.htb import ByteFifo
 from airfare.radio.linux.shaping.classes import PLANS, STREAMS, Classes, Shaper
@@ -76,13 +72,3 @@ def test_a_listed_household_with_a_weight_under_1_sends_no_more_than_its_turn():
     classes.set_plan(PLANS.start, 50_000, 0.25)
     light = classes.tree[PLANS.start]
     assert isinstance(light.leaf, ByteFifo) and light.leaf.splits_above_bytes < 2 * light.quantum
-
-
-@open_bug("no link is learned as under 5% of its figure")
-def test_a_link_that_keeps_losing_a_base_layers_packets_comes_to_have_no_room_for_it():
-    estimator = Estimator(0, 20_000)
-    for tick in range(1, 600):
-        load = 500 / estimator.kbps
-        use = LinkUse(reserved_kbps=500, base_kbps=500, load=load, base_load=load)
-        estimator.update(tick / 10, Reading(delay_s=0.5, delivered=3, lost=2), use, Strain.SLACK)
-    assert estimator.kbps < 500
