@@ -177,6 +177,16 @@ def test_the_fullest_beacon_fits_a_datagram_and_recordings_crowd_nobody_out():
     assert len(hub.tell(1)) <= 1400
 
 
+def test_an_interface_finds_and_keeps_more_neighbours_than_one_frame_can_echo():
+    hub, spokes = Peer("hub"), [Peer(f"roof{number}") for number in range(250)]
+    hub.signal_dbm = -60
+    for now in *range(8), *range(10, 100, 15):
+        for each in spokes:
+            each.tell(now, hub)
+        hub.tell(now, *spokes)
+    assert len(hub.knows(100)) == 250 and all(each.knows(100) for each in spokes)
+
+
 @given(st.binary(max_size=200))
 def test_garbage_makes_no_neighbour(garbage):
     a = Peer("a")

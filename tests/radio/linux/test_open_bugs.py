@@ -3,13 +3,11 @@
 import pytest
 
 from airfare.model.stream import State, Stream
-from airfare.radio.discovery import MAX_NEIGHBOURS
 from airfare.radio.linux.datapath.htb import ByteFifo
 from airfare.radio.linux.shaping.classes import PLANS, STREAMS, Classes, Shaper
 from airfare.radio.linux.shaping.entrances import source_of
 from airfare.radio.linux.shaping.lending import Loans
 from tests.radio.linux.roofs import at_the_top
-from tests.radio.test_discovery import Peer, meet
 
 
 def open_bug(reason):
@@ -44,14 +42,6 @@ def test_a_grant_says_so_if_it_ends_at_a_relay_that_does_not_list_its_onward_int
             assert sender.grant.tail
 
     roofs.play("a", story)
-
-
-@open_bug("the echoes of more neighbours do not fit in one beacon")
-def test_an_interface_finds_its_181st_neighbour():
-    hub = Peer("hub")
-    for number in range(MAX_NEIGHBOURS + 1):
-        meet(0, hub, Peer(f"roof{number}"))
-    assert len(hub.knows(0)) > 180
 
 
 @open_bug("a machine has many IPv6 addresses, so a sender is known only by its interface")

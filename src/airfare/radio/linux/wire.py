@@ -24,6 +24,7 @@ log = logging.getLogger(__name__)
 
 EVERYONE = socket.inet_pton(socket.AF_INET6, "ff02::a1f")
 LEAST_MTU = 1400 + 1 + 48  # a control datagram, its kind, and the headers
+LONGEST_BYTES = 8192  # of a datagram, which is the beacon of a hub with the most neighbours
 PASS_BYTES = 4
 _IP_PKTINFO = 8
 _GET_STAMP, _TIMEVAL = 0x8906, struct.Struct("ll")  # SIOCGSTAMP
@@ -121,7 +122,7 @@ class Wire:
         """`interface` is 0 for a datagram that was not link-local."""
         for _ in range(BATCH):
             try:
-                data, (host, _, _, interface) = self.socket.recvfrom(2048)
+                data, (host, _, _, interface) = self.socket.recvfrom(LONGEST_BYTES)
             except OSError:
                 self._emptied_at = time.monotonic()
                 return

@@ -2,9 +2,9 @@ from ipaddress import ip_address
 
 import pytest
 
-from airfare.radio.discovery import HEARING_S, MAX_NEIGHBOURS, Self
+from airfare.radio.discovery import HEARING_S, Self
 from airfare.radio.frames import BadFrame
-from airfare.radio.linux.plain.greetings import Greetings
+from airfare.radio.linux.plain.greetings import MAX_GAPS, Greetings
 
 
 class End:
@@ -59,7 +59,7 @@ def test_a_greeting_with_another_key_source_or_destination_is_refused_and_gets_n
 
 def test_a_relay_takes_a_bounded_number_of_neighbours_across_gaps():
     hub = End("hub", 1000)
-    for number in range(MAX_NEIGHBOURS):
+    for number in range(MAX_GAPS):
         meet(0, End(f"r{number}", number), hub)
     with pytest.raises(BadFrame, match="already has"):
         meet(0, End("late", 999), hub)

@@ -12,12 +12,12 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from airfare.protocol.ports import Send
-from airfare.radio.discovery import BEACON_S, HURRIED_BEACON_S, MAX_NEIGHBOURS
+from airfare.radio.discovery import BEACON_S, HURRIED_BEACON_S
 from airfare.radio.frames import Frame, FrameKind
 from airfare.radio.linux.interface import Interface
 from airfare.radio.linux.kernel import Address, Kernel, Packet
 from airfare.radio.linux.machine import Machine, routable_address
-from airfare.radio.linux.plain.greetings import FarRelay, Greetings
+from airfare.radio.linux.plain.greetings import MAX_GAPS, FarRelay, Greetings
 from airfare.radio.linux.prefixes import MeshPrefixes
 from airfare.radio.linux.wire import Wire
 
@@ -39,7 +39,7 @@ class Gaps:
         self._machine = Machine()
         self._exits: dict[Address, Interface] = {}  # as of the last greeting to each address
         self._greeted_at: dict[tuple[Address, bool], float] = {}  # by address, and whether it was an answer
-        self._heard_at = {each[0]: math.inf for each in self.saved.learned[-MAX_NEIGHBOURS:]}
+        self._heard_at = {each[0]: math.inf for each in self.saved.learned[-MAX_GAPS:]}
 
     def neighbours(self) -> dict[str, tuple[FarRelay, Interface]]:
         relays = self.greetings.relays.items()
@@ -67,7 +67,7 @@ class Gaps:
         """A gap stays even if no stream takes it, since the relay at its far end may keep a copy of the ledger."""
         self.greetings.forget_silent(now)
         self._greeted_at = {key: at for key, at in self._greeted_at.items() if now - at < RARE_CALL_S}
-        latest = list(self._heard_at.items())[-2 * MAX_NEIGHBOURS :]
+        latest = list(self._heard_at.items())[-2 * MAX_GAPS :]
         self._heard_at = {address: min(at, now) for address, at in latest}
         self._exits = {address: each for address, each in self._exits.items() if address in self._heard_at}
         for address, heard_at in self._heard_at.items():

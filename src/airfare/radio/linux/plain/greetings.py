@@ -12,11 +12,12 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from airfare.radio.discovery import HEARING_S, MAX_NEIGHBOURS, TOKEN_BYTES, UNPROVEN_S, Self
+from airfare.radio.discovery import HEARING_S, TOKEN_BYTES, UNPROVEN_S, Self
 from airfare.radio.frames import BadFrame, seal, unseal
 from airfare.radio.linux.kernel import Address
 from airfare.radio.neighbourhood import ALIVE_S
 
+MAX_GAPS = 180
 PURPOSE = b"airfare greeting"
 TOKEN_S = 0.1  # All greetings within this time share a token, which bounds the number of tokens.
 
@@ -74,8 +75,8 @@ class Greetings:
         if name == self._name:
             raise BadFrame("its sender has this relay's name")
         known, proven_at = self.relays.get(name), self._tokens.get(greeting.echo, -math.inf)
-        if known is None and len(self.relays) >= MAX_NEIGHBOURS:
-            raise BadFrame(f"this relay already has {MAX_NEIGHBOURS} neighbours across gaps")
+        if known is None and len(self.relays) >= MAX_GAPS:
+            raise BadFrame(f"this relay already has {MAX_GAPS} neighbours across gaps")
         if now - proven_at >= HEARING_S:
             return greeting.token
         if known is None or proven_at >= known.proven_at:
