@@ -2,8 +2,9 @@
 
 import pytest
 
-from airfare.model.stream import State, Stream
+from airfare.model.stream import Stream
 from airfare.radio.linux.datapath.htb import ByteFifo
+from airfare.radio.linux.drops import watching_rules
 from airfare.radio.linux.shaping.classes import PLANS, STREAMS, Classes, Shaper
 from airfare.radio.linux.shaping.entrances import source_of
 from airfare.radio.linux.shaping.lending import Loans
@@ -12,22 +13,6 @@ from tests.radio.linux.roofs import at_the_top
 
 def open_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@pytest.mark.realtime
-@open_bug("only routes and control datagrams are watched")
-def test_a_stream_stalls_when_a_firewall_on_its_path_drops_its_packets(roofs):
-    roofs.wire("a", "b"), roofs.wire("b", "c"), roofs.route("abc")
-    roofs.start()
-
-    async def story(client):
-        async with at_the_top(client, "news", roofs["c"].v4) as sender:
-            wall = "table ip wall { chain c { type filter hook forward priority 0; policy drop; }; }"
-            roofs["b"].namespace.feed("nft -f -", [wall])
-            await roofs.traffic(roofs["a"].namespace, roofs["c"].namespace, roofs["c"].v4).flood(500, 5)
-            assert sender.grant.state is State.STALLED and sender.grant.cause.relay == "b"
-
-    roofs.play("a", story)
 
 
 @pytest.mark.realtime
@@ -62,3 +47,8 @@ def test_a_listed_household_with_a_weight_under_1_sends_no_more_than_its_turn():
     classes.set_plan(PLANS.start, 50_000, 0.25)
     light = classes.tree[PLANS.start]
     assert isinstance(light.leaf, ByteFifo) and light.leaf.splits_above_bytes < 2 * light.quantum
+
+
+@open_bug("destination NAT may change a packet's address after that, so its note would never be taken away")
+def test_a_firewall_that_drops_before_routing_is_watched():
+    assert any(chain.hook.startswith("prerouting") for chain in watching_rules().chains.values())

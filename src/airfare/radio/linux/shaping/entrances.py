@@ -40,11 +40,11 @@ def is_loopback(sender: str) -> bool:
 def find_entrances(senders: Iterable[str], mesh: Container[str]) -> dict[str, str | None]:
     """The interface that leads to each, if any. What comes over the mesh does not enter it here, so that is none."""
     with contextlib.closing(Kernel()) as kernel:
-        found = {sender: sender.partition("%")[2] or _way_to(kernel, sender) for sender in senders}
+        found = {sender: sender.partition("%")[2] or way_to(kernel, sender) for sender in senders}
     return {sender: None if interface in mesh else interface for sender, interface in found.items()}
 
 
-def _way_to(kernel: Kernel, sender: str) -> str | None:
+def way_to(kernel: Kernel, sender: str) -> str | None:
     with contextlib.suppress(OSError, ValueError):
         if route := kernel.route(ip_address(sender)):
             return socket.if_indextoname(route.interface) if route.interface else THIS_MACHINE

@@ -1,0 +1,72 @@
+"""Real relays: a stream stalls while a firewall on its path drops all of its packets."""
+
+import contextlib
+
+import pytest
+from msgspec.structs import replace
+
+from airfare.client import Sender
+from airfare.model.stream import State
+from airfare.protocol.ports import RouteQuery
+from airfare.radio.linux.kernel import Kernel
+from tests.radio.linux.roofs import PATIENCE_S, PORT, start, stream
+from tests.radio.linux.test_enforcer import V4, V6, applied, bench, session
+from tests.radio.linux.traffic import until
+
+__all__ = ["bench"]
+pytestmark = pytest.mark.realtime
+
+
+def wall(namespace, hook, rule, kind="filter"):
+    namespace.feed("nft -f -", [f"table inet wall {{ chain c {{ type {kind} hook {hook}; {rule}; }}; }}"])
+
+
+@pytest.mark.parametrize(("relay", "hook"), [("a", "forward"), ("b", "forward"), ("b", "postrouting"), ("c", "input")])
+def test_a_stream_stalls_for_as_long_as_a_firewall_on_its_path_drops_its_packets(roofs, relay, hook):
+    roofs.wire("a", "b"), roofs.wire("b", "c"), roofs.route("abc")
+    camera, address = roofs.household("a", "10.64.1.0/24")
+    roofs.start()
+    traffic = roofs.traffic(camera, roofs["c"].namespace, roofs["c"].v4)
+
+    async def story(client):
+        async with Sender(client, "news") as sender:
+            await start(sender, replace(stream("news", roofs["c"].v4), source=address))
+            wall(roofs[relay].namespace, f"{hook} priority 0", f"udp dport {PORT} drop")
+
+            def has_stalled_there():
+                traffic.send(0)
+                cause = sender.grant.cause
+                return sender.grant.state is State.STALLED and cause and cause.dead_end and cause.relay == relay
+
+            await until(has_stalled_there, "the stall", PATIENCE_S)
+            roofs.namespace().feed("nft -f -", [roofs[relay].namespace.run("nft list ruleset")])
+            roofs[relay].namespace.run("nft delete table inet wall")
+            await until(lambda: sender.grant.state is State.ACTIVE, "it to resume", PATIENCE_S)
+
+    roofs.play("a", story)
+
+
+@pytest.mark.parametrize("to", [V4, V6])
+@pytest.mark.parametrize(
+    ("hook", "rule", "kind", "is_dropped"),
+    [
+        ("output priority 0", "udp dport 5000 drop", "filter", True),
+        ("output priority 0", "udp dport 5001 drop", "filter", False),
+        ("output priority 0", "udp dport 5000 numgen inc mod 5 != 4 drop", "filter", False),
+        ("output priority -100", "udp dport 5000 dnat to :5002", "nat", False),
+    ],
+    ids=["all", "another's", "most", "translated"],
+)
+def test_a_stream_counts_as_dropped_only_if_none_of_its_own_packets_passes(bench, to, hook, rule, kind, is_dropped):
+    async def story(enforcer):
+        enforcer.resume([ours := session(4000, to=to)])
+        await applied(enforcer)
+        for traffic in [bench.traffic(to), bench.traffic(to, 5001)] * 10:
+            with contextlib.suppress(PermissionError):
+                traffic.send(0)
+        await enforcer.drops.read(), await enforcer.drops.read()
+        with contextlib.closing(Kernel()) as kernel:
+            assert enforcer.drops.include(RouteQuery(to, None, ours.stream.packets), kernel) == is_dropped
+
+    wall(bench.here, hook, rule, kind)
+    bench.run(story)
