@@ -3,6 +3,8 @@
 import asyncio
 from ipaddress import ip_address
 
+from msgspec.structs import replace
+
 from airfare.radio.discovery import Discovery, Self
 from airfare.radio.frames import FrameKind
 from airfare.radio.linux.datapath.receivers import Received
@@ -75,3 +77,12 @@ def test_a_router_whose_relay_has_stopped_keeps_its_figure_beside_a_base_layer(t
 
     assert 4000 < 0.9 * fence("farm", "hill", hill=30_000) < fence("farm", hill=30_000) <= 40_000
     assert fence("farm", farm=4000) <= 4000
+
+
+def test_a_link_has_its_figure_once_a_reload_has_turned_learning_off(tmp_path):
+    interface, kbps = sector(tmp_path, "farm 10", "farm"), []
+    for learn in True, False:
+        interface.configure(replace(interface.settings, learn=learn), True)
+        interface.look_around(NOW, {})
+        kbps.append(interface.links()["farm"].kbps)
+    assert kbps[0] < kbps[1] == 10_000
