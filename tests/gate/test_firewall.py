@@ -14,7 +14,7 @@ from tests.gate.test_listing import HEAD
 from tests.gate.test_plans import list_households
 from tests.radio.linux.plain.chains import chain, download, household, start_relays
 from tests.radio.linux.roofs import wait
-from tests.radio.linux.test_enforcer import PORT, V4, V6, applied, bench, comes_to_pass, matched, session
+from tests.radio.linux.test_enforcer import PORT, V4, V6, applied, bench, comes_to_pass, grant, matched, session, thin
 from tests.radio.linux.traffic import until
 
 __all__ = ["bench"]
@@ -197,4 +197,18 @@ def test_a_detour_that_is_set_down_is_built_again(bench, monkeypatch):
 
     monkeypatch.setattr(enforcer_module, "CHECK_S", 0.2)
     bench.here.run(OWN_QUEUE.format("mesh0"))
+    bench.run(story)
+
+
+def test_a_leftover_table_whose_chains_have_other_priorities_is_replaced_at_once(bench):
+    async def story(enforcer):
+        grant(enforcer, 500)
+        enforcer.thin(thin(None))
+        await applied(enforcer)
+        assert enforcer.shapes
+        await comes_to_pass(bench.traffic(), 1)
+
+    hooked = "chain leaving { type filter hook postrouting priority -150; }"
+    old = "chain transit { accept; }; chain own_streams { accept; }"
+    bench.here.feed("nft -f -", [f"table inet airfare {{ {old}; {hooked}; }}"])
     bench.run(story)

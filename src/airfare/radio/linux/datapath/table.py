@@ -12,7 +12,7 @@ from functools import partial
 from airfare.radio.linux.datapath.channel import Channel
 from airfare.radio.linux.datapath.elements import Element, encoder_for
 from airfare.radio.linux.datapath.nftables import TableRequests, commit
-from airfare.radio.linux.datapath.programs import ProgramError, run
+from airfare.radio.linux.datapath.programs import ProgramError, run, succeeds
 from airfare.radio.linux.datapath.ruleset import NamedSet, Ruleset, SetChange, script
 from airfare.radio.linux.datapath.tracked import Tracked
 from airfare.radio.linux.netlink import NETFILTER, Request
@@ -112,6 +112,11 @@ class Table:
             if str(error) != self.complaint:
                 log.error("grants are not enforced without the table %s: %s", self._name, error)
             self._loaded, self.complaint = None, str(error)
+
+    async def would_load(self, wanted: Ruleset) -> bool:
+        """Whether the kernel would take these rules beside those that they inherit."""
+        changes = dict.fromkeys(wanted.sets, SetChange())
+        return await succeeds("nft --check -f -", script(self._name, None, wanted, changes))
 
     async def check(self) -> None:
         """Has the next `apply` put back rules or elements that have vanished, or try again where it has failed."""
