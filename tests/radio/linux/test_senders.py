@@ -69,6 +69,33 @@ def test_a_camera_that_repeats_its_start_from_a_new_address_has_its_grant_even_a
         asyncio.run(story())
 
 
+def test_another_machine_on_an_ipv6_senders_lan_cannot_use_its_grant(roofs):
+    roofs.wire("a", "b")
+    a, b, (camera, _) = roofs["a"], roofs["b"], roofs.household("a", "10.64.1.0/24")
+    a.namespace.set("ipv6/conf/all/forwarding", 1)
+    a.namespace.run("ip address add fd64::1/64 dev lan1 nodad", "ip address add fd00::1/64 dev to-b nodad")
+    b.namespace.run("ip address add fd00::2/64 dev to-a nodad")
+    camera.run("ip address add fd64::2/64 dev eth0 nodad", "ip route add default via fd64::1")
+    (a.folder / "token").write_text(token := "t" * 32)
+    (a.folder / "token").chmod(0o600)
+    a.configure('[api]\nhost = "::"\ntoken_file = "token"')
+    a.start_relay(), b.start_relay()
+
+    async def story():
+        async with Client("http://[fd64::1]:7400", token=token, patience_s=PATIENCE_S) as client:
+            await start(client, stream("news", "fd00::2"))
+        sent = Marks(roofs.stack, camera, b.namespace, "fd00::2", PORT)
+        await sent.comes_to_keep(BASE)
+        roofs.namespace().feed("nft -f -", [a.namespace.run("nft list ruleset")])
+        camera.run("ip address add fd64::3/64 dev eth0 nodad", "ip address del fd64::2/64 dev eth0")
+        await sent.comes_to_keep(BASE)  # as from a temporary address
+        camera.run("ip link set eth0 address 02:00:00:00:00:99")
+        assert set(await sent.arriving(BASE, 10)) == {0}
+
+    with camera.entered():
+        asyncio.run(story())
+
+
 @pytest.mark.parametrize("fault", ["restart", "power cut", "crash, and then a firewall reload"])
 def test_a_stalled_stream_is_dropped_while_its_home_catches_up_without_its_old_rules(roofs, fault):
     roofs.wire("a", "b"), roofs.wire("a", "c")

@@ -1,7 +1,8 @@
 """Where a layered stream's packets may come from, so that a household cannot pass for its sender.
 
 Anyone can forge an address, but not the interface by which a packet arrives. So a stream is tied to the interface
-that leads to its sender, and to the sender's address as well where that is known.
+that leads to its sender, and to the sender's address as well where that is known. Where it is not, as for IPv6,
+the sender's MAC address stands for it.
 """
 
 import contextlib
@@ -12,8 +13,9 @@ from ipaddress import ip_address, ip_network
 from msgspec import UNSET
 
 from airfare.model.stream import Stream
+from airfare.radio.linux.datapath.receivers import MAC_BYTES
 from airfare.radio.linux.forwarding import parse_address
-from airfare.radio.linux.kernel import Kernel, Network
+from airfare.radio.linux.kernel import Kernel, KernelRoute, Network
 
 THIS_MACHINE = ""
 
@@ -42,6 +44,21 @@ def find_entrances(senders: Iterable[str], mesh: Container[str]) -> dict[str, st
     with contextlib.closing(Kernel()) as kernel:
         found = {sender: sender.partition("%")[2] or way_to(kernel, sender) for sender in senders}
     return {sender: None if interface in mesh else interface for sender, interface in found.items()}
+
+
+def find_macs(senders: Iterable[str]) -> dict[str, bytes]:
+    """Of those whose frames this machine has seen. For a sender behind a router, it is the router's."""
+    with contextlib.closing(Kernel()) as kernel:
+        return {sender: mac for sender in senders if len(mac := _mac_of(kernel, sender)) == MAC_BYTES}
+
+
+def _mac_of(kernel: Kernel, sender: str) -> bytes:
+    with contextlib.suppress(OSError, ValueError):
+        host, _, interface = sender.partition("%")
+        address = ip_address(host)
+        if way := KernelRoute(socket.if_nametoindex(interface), None) if interface else kernel.route(address):
+            return kernel.mac_of(KernelRoute(way.interface, way.gateway or address))
+    return b""
 
 
 def way_to(kernel: Kernel, sender: str) -> str | None:
