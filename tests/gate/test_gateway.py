@@ -18,7 +18,7 @@ import pytest
 
 from airfare.client import Client
 from airfare_lab.packets.rooftop import API
-from tests.radio.linux.roofs import PATIENCE_S, wait
+from tests.radio.linux.roofs import PATIENCE_S, wait, wrap
 from tests.radio.linux.traffic import Download, until
 
 pytestmark = pytest.mark.realtime
@@ -113,6 +113,15 @@ def counted(rooftop):
 
 def test_forged_sources_are_not_counted_as_households(roofs):
     forge_sources(behind_an_upload_gate(roofs), roofs["b"].v6)
+    assert counted(roofs["a"]) == 1
+
+
+def test_forged_sources_fill_no_table_on_a_kernel_that_lacks_nft_fib(roofs, tmp_path, monkeypatch):
+    wrap("nft", 'case "$script" in *"fib saddr"*) exit 1;; esac', tmp_path, monkeypatch)
+    host = behind_an_upload_gate(roofs)
+    monkeypatch.undo()
+    assert "fib saddr" not in roofs["a"].namespace.run("nft list table inet airfare_gate")
+    forge_sources(host, roofs["b"].v6)
     assert counted(roofs["a"]) == 1
 
 

@@ -52,7 +52,7 @@ def halves_of(pools: Iterable[Pool], listed: Iterable[Pool]) -> dict[str, tuple[
     return halves | {str(n): pair for n, pair in enumerate((pool, half) for pool in pools for half in pool.halves)}
 
 
-def gate_rules(interfaces: Sequence[str], pools: Sequence[Pool], listed: Members, *, checks_sources: bool) -> Ruleset:
+def gate_rules(interfaces: Sequence[str], pools: Sequence[Pool], listed: Members, *, has_fib: bool) -> Ruleset:
     ruleset = Ruleset.for_mesh(interfaces)
     entering = [
         f"oifname != {MESH} accept",
@@ -63,7 +63,7 @@ def gate_rules(interfaces: Sequence[str], pools: Sequence[Pool], listed: Members
         size = MAX_HOUSEHOLDS if pool in listed else MAX_HOUSEHOLDS // len(halves_of(pools, ()))
         if pool in listed:
             ruleset.sets[f"listed{number}"] = NamedSet.of(f"ipv{ip_network(pool.prefix).version}_addr", listed[pool])
-        rules = _PoolRules(ruleset, number, half, size, checks_sources=checks_sources)
+        rules = _PoolRules(ruleset, number, half, size, has_fib=has_fib)
         entering.append(rules.add_all(pool))
     too_many = f"limit rate over {ALL_VOICE_PER_S}/second burst {ALL_VOICE_PER_S} packets accept"
     ruleset.chains["voice"] = Chain([too_many, *either_header(f"IP dscp set {VOICE_MARK}")])
@@ -77,12 +77,17 @@ def inner_sets(routed: Iterable[Network]) -> Ruleset:
     return Ruleset(sets={f"inner_v{version}": NamedSet.of_prefixes(version, inner) for version in HEADERS})
 
 
+def local_sets(routed: Sequence[Network]) -> Ruleset:
+    """Takes the prefixes that are routed to a LAN. They stand for the routes where nftables cannot look those up."""
+    return Ruleset(sets={f"local_v{version}": NamedSet.of_prefixes(version, routed) for version in HEADERS})
+
+
 class _PoolRules:
     """Adds one pool's chains and sets to a ruleset. In their names and rules, `#` stands for the pool's number."""
 
-    def __init__(self, ruleset: Ruleset, number: str, pool: Pool, size: int, *, checks_sources: bool) -> None:
+    def __init__(self, ruleset: Ruleset, number: str, pool: Pool, size: int, *, has_fib: bool) -> None:
         self._ruleset, self._number, self._pool, self._size = ruleset, number, pool, size
-        self._checks_sources = checks_sources
+        self._has_fib = has_fib
         self._version = version = ip_network(pool.prefix).version
         self._header, self._side = HEADERS[version], "saddr" if pool.uploads_to else "daddr"
         self._household, self._sender = (masked(side, version, pool.length) for side in (self._side, "saddr"))
@@ -94,7 +99,7 @@ class _PoolRules:
         self._add_counting()
         if not self._pool.uploads_to:
             self._add_pauses()
-        elif self._checks_sources:
+        else:
             self._add_source_check()
             rules.append(f"iif != 0 {household} != @genuine# goto forged#")
         rate = f"{SMALL_KBYTES_PER_S} kbytes/second burst 1 bytes"  # With no burst, `nft` cannot read an element back.
@@ -160,7 +165,8 @@ class _PoolRules:
 
     def _add_source_check(self) -> None:
         """A source is genuine if the route back to it leaves by the interface that it came by. Others share a lane."""
-        genuine = f"{self._header} saddr {self._pool.prefix} fib saddr . iif oif exists"
+        leads_back = "fib saddr . iif oif exists" if self._has_fib else f"{self._header} saddr @local_v{self._version}"
+        genuine = f"{self._header} saddr {self._pool.prefix} {leads_back}"
         self._sets(FORGET_MS, "genuine")
         self._chain("forged", f"meta priority {ticket_span(TICKETS)} meta priority set {ticket_id(TICKETS.start)}")
         self._chain(
@@ -177,6 +183,9 @@ class _PoolRules:
         """
         receiver, sender = self._household, self._sender
         mesh = braced(self._ruleset.sets[MESH.removeprefix("@")].elements)  # `fib` cannot look in a named set
+        # No route leads back to a forged source, and nothing is being sent to it.
+        is_idle = f"{sender} != @drawing# {sender} != @slowed#"
+        is_forged = f"fib saddr oifname != {mesh}" if self._has_fib else is_idle
         beyond_short = f"update @answered# {{ {receiver} {first_bytes(SHORT_ANSWER_BYTES, over=True)} }}"
         self._sets(FORGET_MS, "answered", "heard", "paused")
         self._sets(REST_MS, "long")
@@ -198,7 +207,7 @@ class _PoolRules:
             "returning",
             f"meta nfproto != ipv{self._version} accept",
             f"{self._in_pool('saddr', '!=')} accept",
-            *[f"fib saddr oifname != {mesh} accept"] * self._checks_sources,  # forged, since no route leads back to it
+            f"{is_forged} accept",
             f"update @heard# {{ {sender} }}",
             "tcp flags & psh != 0 goto request#",
             f"udp dport {QUIC_PORT} meta length > {QUIC_REQUEST_BYTES} goto request#",
