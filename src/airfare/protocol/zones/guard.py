@@ -10,7 +10,7 @@ thins the link to the airtime that it had, and preempts the streams whose base l
 """
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -166,10 +166,10 @@ class Guard:
     def status(self) -> LinkStatus:
         radio = self.peer.link or Link(self._channel, 0)
         news = self._news()
-        told = [group for each in news for group in (*each.groups, *each.priced)]
-        groups = {frozenset(group.links): group for group in told}
-        groups |= {frozenset(group.links): group for group in told if group.price}  # Only one steward prices each.
-        sums = max([0.0, *[each.price for each in news]]), max([0, *[each.more_groups for each in news]])
+        told = [named for each in news for named in _named([*each.groups, *each.priced])]
+        groups = dict(told) | {name: group for name, group in told if group.price}  # Only one steward prices each.
+        price = max([sum([group.price for group in groups.values()], 0.0), *[each.price for each in news]])
+        sums = price, max([0, *[each.more_groups for each in news]])
         streams = self._sent_kbps(), len(self.outgoing), tuple(groups.values())
         kind = radio.is_tail, radio.is_gap, radio.limit_kbps
         return LinkStatus(self.peer.name, self._channel, radio.kbps, *streams, radio.guess_kbps, *kind, *sums)
@@ -364,3 +364,9 @@ def _is_exposed(flow: Flow, membership: Membership) -> bool:
 def _shortened(kbps: float) -> float:
     """A whole number takes fewer bytes."""
     return int(kbps) if kbps == int(kbps) else kbps
+
+
+def _named(groups: list[GroupStatus]) -> Iterator[tuple[object, GroupStatus]]:
+    """Names one steward's groups. Two can list the same links, since each has room for only its busiest."""
+    links = [frozenset(group.links) for group in groups]
+    return (((links[at], links[:at].count(links[at])), group) for at, group in enumerate(groups))
