@@ -15,5 +15,7 @@ A guard that would have to guess becomes a steward four hops and 0.2 s before it
 **The cost.** A stand-in's preemption can come up to four hops later, within the 2 s.
 
 **What is left.** A link that base layers fill, and that falls to a tenth, has half its buffer full after 0.3 s. On slow hops no rival can answer by then, so the guard still guesses. Waiting would overflow the buffer. That is an expected failure.
+A steward also rules on the first news of a fade, although the link's other direction or another zone may be about to shut a larger stream out. In 400 random trees with one lasting fade, 7 runs preempted a stream for a second or two in that way.
+Waiting for that news would delay nearly every preemption by up to a path's round trip, which the 2 s do not leave on slow hops. That was not built, and is an expected failure too.
 
 **The tests.** Those on a late steward and on a relay that stands in, in `tests/protocol/zones/test_deep_fades.py`.

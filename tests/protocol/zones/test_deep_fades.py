@@ -9,7 +9,7 @@ from airfare.model.stream import State, Why
 from airfare.protocol.allocation.allocator import Allocator
 from airfare_lab import record
 from airfare_lab.audit import check
-from airfare_lab.scenario import Control, Crash, Pause
+from airfare_lab.scenario import Control, Crash, Hearing, Pause
 from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import LADDERS, chain, kept_promises, link, mesh, rates, start
 
@@ -124,6 +124,32 @@ def test_a_guard_preempts_no_stream_for_one_of_its_size_that_a_slow_neighbouring
     starts = start(1, "gv", "first"), start(4, "hv", "second")
     lines = Simulation(mesh(links, *starts, control=Control(100, 0), duration_s=20)).finish()
     assert {rate.state for rate in rates(lines, "second")} == {State.ACTIVE}
+
+
+@pytest.mark.parametrize("hop_ms", [50, 150])
+def test_a_guard_preempts_no_stream_for_one_that_a_slow_link_three_hops_on_shuts_out(hop_ms):
+    links = link("ab", ((0, 20), (14, 0.8))), "bc", "cd", link("de", 1.25), link("cx", channel=6)
+    starts, hears = (start(1, "ae", "first"), start(4, "ad", "second")), (Hearing("b", "d", 1),)
+    simulation, lines = kept_promises(mesh(links, *starts, hears=hears, control=Control(hop_ms, 0), duration_s=20))
+    assert simulation.grant("first").state is State.PREEMPTED
+    assert {rate.state for rate in rates(lines, "second")} == {State.ACTIVE}
+
+
+def test_a_stream_that_is_shut_out_while_its_stamps_change_takes_no_room_from_a_smaller_one():
+    links = link("ab", ((0, 20), (16, 0.8))), "bc", link("cd", 1.25), "de"
+    starts = start(1, "ae", "first"), start(4, "ac", "second")
+    simulation, lines = kept_promises(mesh(links, *starts, control=Control(150, 0), duration_s=22))
+    assert simulation.grant("first").state is State.PREEMPTED
+    assert {rate.state for rate in rates(lines, "second")} == {State.ACTIVE}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-stand-in-preempted-too-soon.md")
+def test_a_steward_that_hears_of_a_fade_one_way_first_preempts_no_stream_for_one_that_the_other_way_shuts_out():
+    links = link("ab", ((0, 20), (14, 1.3))), link("ax", channel=6)
+    starts = start(4, "ba", "back"), start(6, "ab", "large", "large"), start(8, "ab", "small")
+    ladders = LADDERS | {"large": ((800, 80.0),)}
+    lines = Simulation(mesh(links, *starts, ladders=ladders, control=Control(50, 0), duration_s=20)).finish()
+    assert {rate.state for rate in rates(lines, "small")} == {State.ACTIVE}
 
 
 def test_a_guard_whose_steward_is_dead_keeps_its_queue_short_although_base_layers_fall_with_rank():

@@ -262,7 +262,9 @@ class Allocator:
         Their airtime may shut out a larger stream of a higher rank instead, and so leave room for this one.
         """
         due = self.inherited_fall_at + c.FIRST_CUT_BY_S - path.facts.delay_s
-        if now >= due or not path.kept or self._clearance(path, Clearance.BASES):
+        if now >= due or not path.kept:
+            return False
+        if self._clearance(path, Clearance.BASES) and all(group.is_known for group in self._zone.groups):
             return False
         self._alarm.by(due)
         return True

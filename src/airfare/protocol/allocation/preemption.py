@@ -105,7 +105,10 @@ def _go_down(
     sinking: Collection[Group],
     uncounted: Collection[Path] = (),
 ) -> dict[Path, Group]:
-    """A stream with several paths sends on only one. Each is judged alone, and the largest counts against the rest."""
+    """A stream with several paths sends on only one. Each is judged alone, and the largest counts against the rest.
+
+    While its stamps change, one path is in the books in two parts of the same rank. Those are judged together.
+    """
 
     @cache
     def worst_cost(link: Link) -> float:
@@ -116,29 +119,36 @@ def _go_down(
         return link.cost and 1 / link.readings.lowest_in_fading(now - HOLD_DOWN_S)
 
     @cache
-    def shares(route: Route) -> list[tuple[Group, float, float]]:
-        worst = by_group({link: worst_cost(link) for link in route.links})
-        sunk = by_group({link: sinking_cost(link) for link in route.links}) if sinking else {}
-        judged = {group: sunk[group] if group in sinking else share for group, share in route.shares.items()}
+    def shares(*routes: Route) -> list[tuple[Group, float, float]]:
+        links = {link: None for route in routes for link in route.links}
+        present, worst, sunk = (
+            by_group({link: cost(link) for link in links}) for cost in (attrgetter("cost"), worst_cost, sinking_cost)
+        )
+        judged = {group: sunk[group] if group in sinking else share for group, share in present.items()}
         return [(group, share, worst[group]) for group, share in judged.items() if share and group in crowded]
+
+    def loads_with(parts: list[Path]) -> list[tuple[Group, float, float]]:
+        kbps, its = parts[0].curve.kbps[1], shares(*[part.route for part in parts])
+        return [(group, loads[group][0] + kbps * share, loads[group][1] + kbps * worst) for group, share, worst in its]
 
     loads = dict.fromkeys(crowded, (0.0, 0.0))  # as it is judged, and at the lowest capacities of the hold-down
     left_out: dict[Path, Group] = {}
-    for _, paths in groupby(ranked, attrgetter("stream")):
+    for stream, paths in groupby(ranked, attrgetter("stream")):
         breathe()
         taken: list[tuple[Group, float, float]] = []
-        for path in paths:
-            kbps = path.curve.kbps[1]
-            after = [
-                (g, loads[g][0] + kbps * share, loads[g][1] + kbps * worst) for g, share, worst in shares(path.route)
-            ]
-            for group, load, worst_load in after:
-                if load > ROOMY_LIMIT and not _fits(path, path in preempted, load, worst_load):
-                    left_out[path] = group
-                    if group is path.blocked_in:
-                        break
-            if path not in left_out and path not in uncounted and _takes_room(path):
-                taken += after
+        for parts in [list(each) for _, each in groupby(paths, attrgetter("rank"))]:
+            all_parts = [path for path in stream.paths if path.rank == parts[0].rank]
+            after = loads_with(all_parts)
+            for path in parts:
+                for group, load, worst_load in after:
+                    if load > ROOMY_LIMIT and not _fits(path, path in preempted, load, worst_load):
+                        left_out[path] = group
+                        if group is path.blocked_in:
+                            break
+            if any(path in left_out or path.facts.obstacle_elsewhere is Obstacle.PREEMPTED for path in parts):
+                continue
+            if counted := [path for path in parts if path not in uncounted and _takes_room(path)]:
+                taken += after if counted == all_parts else loads_with(counted)
         for group, load, worst_load in taken:
             loads[group] = max(loads[group], (load, worst_load))
     return left_out

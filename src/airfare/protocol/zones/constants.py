@@ -71,7 +71,6 @@ URGENT_FALL = 0.85  # a capacity that falls below this share of its last reading
 ROOMY_LOAD = 0.85  # a fall needs no answer if the link's groups would be under this load
 FALLS_AT_ONCE = 3  # even with this many such falls
 THINNING_AIRTIME = 0.1  # a fall that adds this much airtime is thinned at once, if it overfills a group
-CONFLICTING_HOPS = 2  # on either side of a link, so many hops of a path on one channel share its airtime
 QUEUED_BASES_S = 0.25  # half of the promised backlog. With this much, a guard preempts without being sure whom
 OWN_STEWARD_S = 0.05  # a steward on the same relay has this long to do so first, since it chooses better
 SLIGHT_EXCESS = (

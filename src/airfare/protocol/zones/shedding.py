@@ -2,12 +2,11 @@
 
 from collections import defaultdict
 from collections.abc import Collection, Iterable
-from itertools import groupby
+from itertools import groupby, pairwise
 from typing import NamedTuple
 
 from airfare.protocol.flows.flow import Flow
 from airfare.protocol.wire import Obstacle, Standing
-from airfare.protocol.zones.constants import CONFLICTING_HOPS
 
 
 def cheapest_cuts(flows: Collection[Flow], kbps: float) -> dict[Flow, int]:
@@ -57,15 +56,16 @@ class _Size(NamedTuple):
     """What a guard can tell of a stream's airtime in its link's groups."""
 
     base_kbps: float
-    relays: frozenset[str]  # of its path, whose links are near enough to conflict with this one
+    links: frozenset[tuple[str, str]]  # of its whole path, since a relay may hear one that is many hops along it
 
     def is_within(self, other: "_Size") -> bool:
-        return self.base_kbps <= other.base_kbps and self.relays <= other.relays
+        return self.base_kbps <= other.base_kbps and self.links <= other.links
 
 
 def _size(flow: Flow) -> _Size:
-    after = flow.further_route.path[1 : 1 + CONFLICTING_HOPS] if flow.further_route else ()
-    return _Size(flow.terms.kbps(1), frozenset((*flow.opened.path[-CONFLICTING_HOPS:], *after)))
+    after = flow.further_route.path if flow.further_route else ()
+    path = *flow.opened.path, flow.relay, *after, *filter(None, [flow.tail])
+    return _Size(flow.terms.kbps(1), frozenset(pairwise(path)))
 
 
 def _by_rank(flows: Iterable[Flow]) -> list[list[Flow]]:
