@@ -9,7 +9,7 @@ from airfare.model.stream import State, Why
 from airfare.protocol.allocation.allocator import Allocator
 from airfare_lab import record
 from airfare_lab.audit import check
-from airfare_lab.scenario import Control, Crash, Hearing, Pause
+from airfare_lab.scenario import Cap, Control, Crash, Hearing, Pause
 from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import LADDERS, chain, kept_promises, link, mesh, rates, start
 
@@ -158,6 +158,19 @@ def test_a_guard_whose_steward_is_dead_keeps_its_queue_short_although_base_layer
     ladders = {f"s{n:02}": ((500 - n, 55.0),) for n in range(12)}
     starts = [start(6 + n / 5, "ah", name, name) for n, name in enumerate(ladders)]
     kept_promises(mesh(links, *starts, Crash(FADE_AT, "s"), ladders=ladders, control=Control(110, 0), duration_s=30))
+
+
+@pytest.mark.parametrize("after_s", [1.62, 1.92, 2.22, 3.12])
+@pytest.mark.parametrize("contact", "fg")
+@pytest.mark.parametrize(("spur", "faults"), [("hstu", ()), ("hs", (Crash,))], ids=["far", "dead"])
+def test_a_fade_that_comes_while_a_raise_is_on_its_way_does_not_get_past_the_guard(spur, faults, contact, after_s):
+    way = [link(ends, 200, channel=1 if ends[0] == contact else 10 + n) for n, ends in enumerate(pairwise("abcdefg"))]
+    radios = [link(spur[-1] + leaf, channel=20 + n) for n, leaf in enumerate("xyz")]
+    links = *way, link("gh", ((0, 9), (20 + after_s, 3.6))), *chain(spur, 200), *radios
+    events = start(6, "ah", ladder="steep"), Cap(12, "s", 500), Cap(20, "s", None)
+    events += tuple(fault(20 + after_s, spur[-1]) for fault in faults)
+    ladders = {"steep": ((500, 55.0), (2000, 80.0), (8000, 95.0))}
+    kept_promises(mesh(links, *events, ladders=ladders, control=Control(150, 0), duration_s=29))
 
 
 def test_a_guard_stops_thinning_when_a_dip_is_over_although_its_steward_is_dead():

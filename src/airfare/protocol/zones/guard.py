@@ -29,7 +29,14 @@ from airfare.protocol.wire import Obstacle
 from airfare.protocol.zones import constants as c
 from airfare.protocol.zones.membership import Membership
 from airfare.protocol.zones.messages import READING, Capacity, LinkNews, Reading, Settled
-from airfare.protocol.zones.shedding import base_kbps, cheapest_cuts, left_out, surely_left_out
+from airfare.protocol.zones.shedding import (
+    base_kbps,
+    cheapest_cuts,
+    coming_layers,
+    left_out,
+    sees_raises,
+    surely_left_out,
+)
 
 
 @dataclass(eq=False, slots=True)
@@ -76,6 +83,7 @@ class Guard:
         self._kbps = self._back_ratio = self._earlier_base_load = 0.0
         self._told_receiver_at = -math.inf
         self._held_back: dict[Flow, None] = {}  # the flows that it has cut, thinned or preempted
+        self._judged_layers: dict[Flow, int] = {}  # by which it last judged the falls that are unsettled
         self._deadline = VitalAlarm(self._clock, self._hold_back)
         self._seats_lapse = Alarm(self._clock, listener.review_soon)
         self._handover = Alarm(self._clock, self._let_go)
@@ -103,6 +111,12 @@ class Guard:
     def remove(self, flow: Flow) -> None:
         for flows in self.outgoing, self.incoming, self.orphans, self._held_back:
             flows.pop(flow, None)
+
+    def on_step(self, flow: Flow) -> None:
+        """A raise that a steward granted before it heard of a fall makes that fall worse."""
+        if self._judged_layers and coming_layers(flow) > self._judged_layers.get(flow, 0):
+            for membership in filter(self.awaits, self._reports):
+                self._deadline.within(c.OWN_STEWARD_S if membership.zone.is_ours else 0)
 
     def report(self, to: Collection[Membership], share: float, saved_price: float) -> None:
         """Brings these stewards' readings up to date, and withdraws any others."""
@@ -232,11 +246,12 @@ class Guard:
         is_deep = self._kbps < c.URGENT_FALL * was
         if membership.is_owner:
             fell_from = max(report.fell_from_kbps, was)
-            added, load = self._added_airtime(fell_from), report.news.load if report.news else 1
-            if load + c.FALLS_AT_ONCE * added <= c.ROOMY_LOAD:
+            added, load = self._added_airtime(fell_from, self._sent_kbps()), report.news.load if report.news else 1
+            most_added = self._added_airtime(fell_from, self._top_kbps()) if is_deep else added  # if senders rise
+            if load + c.FALLS_AT_ONCE * most_added <= c.ROOMY_LOAD:
                 return Urgency.SOON
             is_exposed = not membership.zone.is_ours and self.has_exposed_flows(membership)
-            if is_exposed or added >= c.THINNING_AIRTIME:
+            if is_exposed or most_added >= c.THINNING_AIRTIME:
                 report.ask(self._transit.next_serial(), was)
                 report.fell_at = min(report.fell_at, self._clock.now)
                 self._deadline.within(c.OWN_STEWARD_S if membership.zone.is_ours else 0)
@@ -249,22 +264,26 @@ class Guard:
 
     def _cannot_await_a_receipt(self, membership: Membership, added: float, load: float) -> bool:
         """Whether rivals must give way for a deep fall, and a successor would be too late by then."""
-        left = self._load_at_base_layers(added, load)
+        left = self._load_at_base_layers(added, load, self._sent_kbps())
         needed_s = 2 * membership.zone.delay_s + c.URGENT_PATIENCE_S + c.SUCCESSION_HOPS * self.peer.trips.delay_s
         return left >= MAX_LOAD + c.THINNING_AIRTIME and needed_s > REACTION_S - SURVEY_S
 
-    def _load_at_base_layers(self, added: float, load: float) -> float:
-        upper_kbps = sum(flow.terms.kbps(flow.layers) - flow.terms.kbps(1) for flow in self.outgoing if flow.layers)
-        return min(load, MAX_LOAD) + added - upper_kbps / self._kbps
+    def _load_at_base_layers(self, added: float, load: float, sent_kbps: float) -> float:
+        upper_kbps = sent_kbps - sum(flow.terms.kbps(1) for flow in self.outgoing if coming_layers(flow))
+        return min(load, MAX_LOAD) + added - max(upper_kbps, 0) / self._kbps
 
-    def _added_airtime(self, fell_from_kbps: float) -> float:
-        return self._sent_kbps() * (1 / self._kbps - 1 / fell_from_kbps)
+    def _top_kbps(self) -> float:
+        return sum(flow.terms.rates[-1] for flow in self.outgoing)
+
+    def _added_airtime(self, fell_from_kbps: float, sent_kbps: float) -> float:
+        return sent_kbps * (1 / self._kbps - 1 / fell_from_kbps)
 
     def _review_falls(self) -> None:
         """A link that wobbles always has some fall unsettled, so only those that the guard has acted on count."""
         awaited = [report for membership, report in self._reports.items() if self.awaits(membership)]
         if not awaited:
             self._deadline.cancel()
+            self._judged_layers.clear()
         if self._held_back and not any(report.held_for for report in awaited):
             self._handover.within(c.HANDOVER_S)
         else:
@@ -273,41 +292,57 @@ class Guard:
     def _hold_back(self) -> None:
         """Thins for each deep fall that is not settled, and cuts for each fall whose time has run out."""
         may_preempt, is_late = any(flow.own_block.obstacle for flow in self._held_back), False
+        self._judged_layers = {flow: coming_layers(flow) for flow in self.outgoing}
+        sent_kbps = sum(flow.terms.kbps(layers) for flow, layers in self._judged_layers.items())
         for membership, report in self._reports.items():
             if not self.awaits(membership):
                 continue
-            added = self._added_airtime(report.fell_from_kbps)
+            added = self._added_airtime(report.fell_from_kbps, sent_kbps)
+            load = max(report.news.load, sent_kbps / report.fell_from_kbps) if report.news else 1  # before the fall
             if added >= c.THINNING_AIRTIME:
                 may_preempt, report.held_for = True, report.question
                 is_late |= self._has_passed(self._half_full_at(report))
-                room = max(1 - report.news.load, 0) if report.news else 0
+                room = max(1 - load, 0)
                 for flow, layers in cheapest_cuts(self.outgoing, (added - room) * self._kbps).items():
                     self._apply(flow, flow.own_cut, min(flow.own_thinning, layers))
             exposed = [flow for flow in self.outgoing if _is_exposed(flow, membership)]
             furthest_s = max((flow.delay_s for flow in exposed), default=0)
             due = report.fell_at - SURVEY_S + REACTION_S - c.CUT_SLACK_S - furthest_s
             answered_by = report.fell_at + 2 * membership.zone.delay_s + c.URGENT_PATIENCE_S
-            now, load = self._clock.now, report.news.load if report.news else MAX_LOAD
+            now = self._clock.now
             if now >= due:
                 excess = added if membership.is_doubted else min(load, MAX_LOAD) + added - MAX_LOAD
                 if now >= answered_by or excess > c.SLIGHT_EXCESS:
                     cuts, is_late = cheapest_cuts(exposed, excess * self._kbps), True
                     is_new = any(layers < flow.own_cut for flow, layers in cuts.items())
-                    if is_new or excess > c.SLIGHT_EXCESS or self._sent_kbps() > MAX_LOAD * self._kbps:
+                    if is_new or excess > c.SLIGHT_EXCESS or sent_kbps > MAX_LOAD * self._kbps:
                         report.held_for = report.question
                     for flow, layers in cuts.items():
                         self._apply(flow, min(flow.own_cut, layers), flow.own_thinning)
+            if self._may_overfill(report, load):
+                self._stop_unseen_raises(report, exposed, must_cut=now >= due)
             if not membership.zone.is_ours:
                 self._ask_rivals_before(min(due if exposed else math.inf, self._half_full_at(report)), membership)
             if exposed and now < max(due, answered_by):
                 self._deadline.by(due if now < due else answered_by)
-            if exposed and self._load_at_base_layers(added, load) > MAX_LOAD:
+            if exposed and self._load_at_base_layers(added, load, sent_kbps) > MAX_LOAD:
                 settled_by = max(report.fell_at + c.SETTLING_S + membership.zone.delay_s, membership.excused_until)
                 if self._has_passed(settled_by):  # The steward may be lost, and only a steward can cut rivals.
                     self._listener.stand_in()
         if may_preempt or is_late:
             self._preempt((left_out if is_late else surely_left_out)(self.outgoing, MAX_LOAD * self._kbps))
         self._review_falls()
+
+    def _may_overfill(self, report: _Report, load: float) -> bool:
+        """Whether the fall is deep, and would overfill a group if senders rose."""
+        is_deep = self._kbps < c.URGENT_FALL * report.fell_from_kbps
+        return is_deep and load + self._top_kbps() / self._kbps - self._sent_kbps() / report.fell_from_kbps > 1
+
+    def _stop_unseen_raises(self, report: _Report, flows: list[Flow], must_cut: bool) -> None:
+        for flow in flows:
+            if (layers := coming_layers(flow)) < len(flow.terms.rates) and not sees_raises(flow):
+                report.held_for, cut = report.question, min(flow.own_cut, layers) if must_cut else flow.own_cut
+                self._apply(flow, cut, min(flow.own_thinning, layers))
 
     def _has_passed(self, time: float) -> bool:
         """Whether this time has passed. If it has not, `_hold_back` is called again then."""
@@ -358,7 +393,7 @@ class Guard:
 
 def _is_exposed(flow: Flow, membership: Membership) -> bool:
     zone = membership.zone.id
-    return flow.layers > 0 and not any(each.has_contact and each.zone == zone for each in flow.opened.stamps)
+    return coming_layers(flow) > 0 and not any(each.has_contact and each.zone == zone for each in flow.opened.stamps)
 
 
 def _shortened(kbps: float) -> float:

@@ -9,9 +9,20 @@ from airfare.protocol.flows.flow import Flow
 from airfare.protocol.wire import Obstacle, Standing
 
 
+def sees_raises(flow: Flow) -> bool:
+    """Whether this hop knows what is reserved. One beyond the last contact learns of a raise only from the sender."""
+    return flow.contact_is_further or any(stamp.led for stamp in flow.stamps.values())
+
+
+def coming_layers(flow: Flow) -> int:
+    """Returns the layers that its sender sends, or is known to be rising to."""
+    promised = flow.promise.layers if sees_raises(flow) else min(flow.ask.promise, 1)
+    return max(flow.layers, min(promised, flow.ask.allowed, flow.wish.want, len(flow.terms.rates)))
+
+
 def cheapest_cuts(flows: Collection[Flow], kbps: float) -> dict[Flow, int]:
     """Takes off the least valuable upper layers until they add up to `kbps`, and returns the layers that are left."""
-    upper = [(flow, number) for flow in flows for number in range(flow.layers, 1, -1)]
+    upper = [(flow, number) for flow in flows for number in range(coming_layers(flow), 1, -1)]
     left = {}
     for flow, number in sorted(upper, key=lambda layer: max(layer[0].terms.slopes[layer[1] - 2 :])):
         if kbps <= 0:
@@ -80,4 +91,4 @@ def _competes(flow: Flow) -> bool:
         return False
     if flow.own_block.obstacle:
         return flow.obstacle is not Obstacle.BROKEN
-    return flow.layers > 0 and not flow.obstacle.stops_stream
+    return coming_layers(flow) > 0 and not flow.obstacle.stops_stream

@@ -195,6 +195,8 @@ class Zones:
     def on_stepped(self, flow: Flow) -> None:
         for zone in flow.stamps:
             self._channels[self.routes.by_id[zone].channel].memberships[zone].report(flow)
+        if flow.target and (channel := self._channels.get(flow.channel)) and (guard := channel.guards.get(flow.target)):
+            guard.on_step(flow)
 
     def on_closed(self, flow: Flow) -> None:
         self.debts.count(flow, -1)
