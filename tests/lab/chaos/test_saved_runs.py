@@ -5,6 +5,7 @@ import re
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from airfare_lab.chaos import replay
 from airfare_lab.chaos.trial import load_trial
@@ -14,8 +15,9 @@ MAY_WAIT_S = {606600613: 45} | dict.fromkeys([3220657, 50002507, 50016850], math
 """In these runs a request waits beside a relay that is dead or silent."""
 
 
-def play(seed):
+def play(seed, losses_seed=None):
     trial = load_trial(Path(__file__).with_name("trials") / f"{seed}.trial.json")
+    trial = replace(trial, scenario=replace(trial.scenario, seed=losses_seed or trial.scenario.seed))
     return replay(trial, prolong=trial.scenario.duration_s == trial.timetable.duration_s)
 
 
@@ -32,4 +34,7 @@ def test_a_run_that_once_failed_keeps_its_promises(seed):
 @pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 def test_a_home_with_an_old_disk_saves_a_cap_although_one_of_its_two_neighbours_then_dies():
-    assert not play(3220657).waiting
+    """Whether the bug shows depends on which datagrams are lost."""
+    for losses_seed in None, 1, 2, 3:
+        outcome = play(3220657, losses_seed)
+        assert not (outcome.waiting or outcome.broken)

@@ -8,6 +8,7 @@ import re
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from airfare_lab.chaos import replay
 from airfare_lab.chaos.dead import WAITING
@@ -29,9 +30,10 @@ def cases(pattern):
     return params
 
 
-def play(path):
+def play(path, seed=None):
     """A wait for a relay that the scenario leaves dead counts only if it is overdue within the scenario's own time."""
-    outcome = replay(trial := load_trial(path), prolong=True)
+    trial = load_trial(path)
+    outcome = replay(replace(trial, scenario=replace(trial.scenario, seed=seed or trial.scenario.seed)), prolong=True)
     waits = {LATE: outcome.late, WAITING: outcome.waiting}
     found = outcome.broken | {k: [x for x in its if x.t <= trial.scenario.duration_s] for k, its in waits.items()}
     return {promise: [each.what for each in its] for promise, its in found.items() if its}
@@ -53,6 +55,7 @@ def test_an_open_bug_is_mended(path):
     if (is_worse and "recovery" not in known) or found.keys() - known:
         pytest.fail(f"more than the known bug: {found}")
     assert not found
+    assert not any(play(path, seed) for seed in range(1, 9))  # Otherwise its own seed has only missed the bug.
 
 
 @pytest.mark.slow
