@@ -5,6 +5,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 
 - [In a half-upgraded mesh, a relay of 1.0.0 squeezes a start in after a power cut](1-0-0-squeezes-a-start-in-after-a-power-cut.md)
 - [A backup from before the upgrade lost confirmed changes](a-backup-from-before-the-upgrade.md)
+- [A blink of one neighbour left a home with a single replica](a-blink-left-one-replica.md)
 - [After a rollback, one old disk overruled its own later history](a-branch-dropped-by-a-rollback.md)
 - [A broken body filled a server's memory](a-broken-body-fills-the-memory.md)
 - [A camera with a new address had a grant that its packets did not get](a-camera-with-a-new-address.md)

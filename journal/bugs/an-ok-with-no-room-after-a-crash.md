@@ -6,7 +6,7 @@
 
 **The cause.** Only the run that had saved a start could refuse it. A later run cannot tell from its disks whether the `ok` arrived.
 
-**The fix.** The sender can tell it. A repeat whose `waited_s` reaches back to the saved start has never had an answer. If the stream has not been shown to anybody, and has no room, the home withdraws it, commits that, and then refuses.
+**The first fix.** The sender can tell it. A repeat whose `waited_s` reaches back to the saved start has never had an answer. If the stream has not been shown to anybody, and has no room, the home withdraws it, commits that, and then refuses.
 Behind a proxy, such a request could be a late copy of a start that did get its `ok`. So the home first gives it a new number, which only a sender that still waits comes back with.
 
 Any other repeat gets 503 while there is no room, since it may be that of an acknowledged start. On a broken route, one with no `waited_s` is still told `ok` and `stalled`.
@@ -22,6 +22,16 @@ The ledger's model does not play this request. The tests that required the `ok` 
 
 **The tests.** Those on interrupted and acknowledged starts in `tests/protocol/test_recovery.py`.
 
-**It was undone, and the bug is open.** A tester of the fix lost a confirmed start with it, in 4 runs of 4. The home was killed 0.2 s after the `ok`, and another program repeated that start during the outage, with a truthful `waited_s`.
+**That first fix was undone.** A tester of it lost a confirmed start, in 4 runs of 4. The home was killed 0.2 s after the `ok`, and another program repeated that start during the outage, with a truthful `waited_s`.
 The air was full at the restart, so the home withdrew the stream, and even its receipt did not bring it back. `waited_s` shows only that one caller has had no answer.
-[The patch](../experiments/refusing-interrupted-starts.patch) has both this and the fix of ranks. A next try should keep its 503, and withdraw nothing.
+
+**The second fix** uses no time as evidence.
+
+- A row keeps the number of the request that began it. Only a repeat with that number and that asker gets the second number, and only a repeat with the second can be refused.
+- Any other caller's `ok` waits until the home's own disk says that somebody has been told. So the first caller cannot withdraw a start that a second has had confirmed.
+- The refusal is a row of its own, which yields to any disk or receipt that shows the stream in use.
+- Every other repeat gets 503 until the stream has its airtime, on a broken route too.
+
+The 21 s wait came back with that last rule. The recovered stream had queued as if it had never waited, and took the turn of a start that was already being saved. It now queues like any start, on one path, and keeps no seats.
+
+**What is left.** A repeat with no number, as from `curl`, is never refused. Matching it by `asked_at`, address and `waited_s` was judged on paper: a program that restarts and sends the same body passes all three. It is an expected failure.

@@ -74,8 +74,8 @@ def test_a_summary_shows_a_new_stream_although_its_home_can_save_nothing(tmp_pat
         assert summary["streams"]
 
 
-@pytest.mark.parametrize("is_followed", [True, False], ids=["followed", "its ok was lost in a proxy"])
-def test_a_stream_evicts_another_after_a_crash_only_if_it_has_been_followed(tmp_path, is_followed):
+@pytest.mark.parametrize("is_followed", [True, False], ids=["followed", "never followed"])
+def test_an_acknowledged_stream_has_its_rank_after_a_crash(tmp_path, is_followed):
     terms = {"ladder": [[15_000, 55]], "priority": 1} | START
     with chain(tmp_path) as (home, middle, _):
         assert home.start_stream("first", **terms)[0] == 200
@@ -93,8 +93,4 @@ def test_a_stream_evicts_another_after_a_crash_only_if_it_has_been_followed(tmp_
             streams = (home, "first"), (middle, "other")
             return [relay.call("GET", f"/v1/streams/{name}")[1]["grant"]["state"] for relay, name in streams]
 
-        if is_followed:
-            wait_for(lambda: states() == ["active", "preempted"])
-        else:
-            time.sleep(5)
-            assert states() == ["stalled", "active"]
+        wait_for(lambda: states() == ["active", "preempted"])

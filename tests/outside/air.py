@@ -109,13 +109,8 @@ def squeezed(history: History) -> Iterator[Case]:
 
 
 def seated(history: History) -> Iterator[Case]:
-    """A start that gets `ok` on a whole route has its air, or is told that it has lost it. It is not left `stalled`.
-
-    The exception is a start that a crash of its home interrupted. Its repeat may get `ok`, and wait for free air.
-    """
+    """A start that gets `ok` on a whole route has its air, or is told that it has lost it. It is not left `stalled`."""
     for name, story in history.stories.items():
-        if history.was_interrupted(story):
-            continue
         until = story.admitted + RESUME_S
         if until < min(story.stopping, history.record.ended) and history.routes_known(story.admitted, until):
             states = {sighting.grant.state for sighting in story.sightings if story.admitted <= sighting.t <= until}

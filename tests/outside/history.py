@@ -180,12 +180,6 @@ class History:
         relays = set(relays)
         return any(breaks(fault, relays) for fault in self.faults(since, until) if not self._between_rivals(fault))
 
-    def was_interrupted(self, story: Story) -> bool:
-        """Whether its home crashed after its start was first sent, and before that had an `ok`."""
-        sent = story.requests[0].sent if story.requests else math.inf
-        crashes = (fault for fault in self.faults(sent, story.admitted) if fault.harm == "crash")
-        return any(story.stream.home in crash.relays and sent < crash.began for crash in crashes)
-
     def _between_rivals(self, fault: Fault) -> bool:
         """A loss between two relays that only overhear each other breaks no link."""
         return fault.harm == "loss" and frozenset(fault.relays) not in self.valley.link_at

@@ -119,10 +119,7 @@ def stall_bound(history: History) -> Iterator[Case]:
 
 
 def service(history: History) -> Iterator[Case]:
-    """No stream is stalled once its route has been whole for 10 s, whatever its home may be waiting for.
-
-    The exception is a start that a crash interrupted, for as long as it is told that there is no free air.
-    """
+    """No stream is stalled once its route has been whole for 10 s, whatever its home may be waiting for."""
     for name, story in history.stories.items():
         if name in history.record.false_versions:
             continue
@@ -139,8 +136,6 @@ def service(history: History) -> Iterator[Case]:
             excused = history.broken(route, since, t) or not history.route_steady(stream, since, t)
             if excused and history.valley.reroutes and history.routes_known(since, t):
                 excused = not history.whole_route(stream, since, t)
-            if (grant := story.during(t, t)[0]) and grant.cause and grant.cause["why"] == "full":
-                excused = excused or history.was_interrupted(story)
             if not excused:
                 until = next((at for at, grant in story.applied if t < at and grant and grant.state != "stalled"), end)
                 what = f"{name} is stalled on {route} until {min(until, end):.2f}: {story.during(t, t)[0]}"

@@ -12,8 +12,11 @@ from airfare_lab import record
 from airfare_lab.audit import check
 from airfare_lab.scenario import Control, Crash, Heal, Hearing, Partition, Pause, Restart, Resume, Stop
 from airfare_lab.simulator import Simulation
+from airfare_lab.simulator.hazards import Habits, Hazards
 from tests.protocol.internals import lower_limit
 from tests.protocol.meshes import LADDERS, ask, chain, kept_promises, link, mesh, rates, replies, start, wait
+
+NUMBERED = Hazards(habits=Habits(like_the_library=True))
 
 
 def test_a_start_of_high_priority_evicts_nobody_while_only_its_first_hop_is_reserved():
@@ -228,16 +231,16 @@ def test_a_start_is_not_refused_for_the_air_of_its_own_abandoned_path(back_s):
 
 def test_a_start_that_was_saved_before_a_crash_does_not_run_in_air_that_has_faded():
     links = [link("ab", ((0, 10), (9, 0.8))), link("aw", channel=2)]
-    simulation = Simulation(mesh(links, start(1, "ab", "old"), start(5, "ab", priority=1)))
+    simulation = Simulation(mesh(links, start(1, "ab", "old"), start(5, "ab", priority=1)), hazards=NUMBERED)
     simulation.hosts["a"].log_prices()  # as for any relay that the scenario crashes
 
     def crash_before_the_ok(host, output):
-        if isinstance(output, Answer) and 5 < simulation.now < 8:
+        if is_an_ok(output) and 5 < simulation.now < 8:
             simulation.add(Crash(simulation.now, "a"), Restart(12, "a"))
 
     simulation.watch(crash_before_the_ok)
     lines = simulation.finish()
-    assert (replies(lines)[-1].result, states(lines, "s")) == ("ok", [State.STALLED])
+    assert (replies(lines)[-1].result, states(lines, "s")) == ("refused", [])
     assert simulation.grant("old").state is State.ACTIVE
     assert check(simulation.scenario, lines) == {}
 
@@ -252,18 +255,23 @@ def test_a_stream_that_is_leaving_a_long_path_is_not_thinned_to_nothing_without_
     assert simulation.grant("s").path == ("a", "i")
 
 
-def saved_but_not_answered(back_at, *later, **more):
+def saved_but_not_answered(back_at, *later, is_numbered=False, **more):
     """Its home crashes with the `ok` in hand. Meanwhile a stream of a lower priority is given the only air."""
     links = [link("ab", channel=2), link("bc", 0.8), link("aw", channel=3), link("bx", channel=4)]
     events = start(1, "ac", priority=1), start(20, "bc", "other"), Restart(25, "a"), Restart(back_at, "w")
-    simulation = Simulation(mesh(links, *events, *later, **{"duration_s": back_at + 10} | more))
+    scenario = mesh(links, *events, *later, **{"duration_s": back_at + 10} | more)
+    simulation = Simulation(scenario, hazards=NUMBERED if is_numbered else Hazards())
     simulation.watch(crash_before_the_ok(simulation))
     return simulation
 
 
+def is_an_ok(output):
+    return isinstance(output, Answer) and output.reply.result is Result.OK
+
+
 def crash_before_the_ok(simulation):
     def watcher(host, output):
-        if isinstance(output, Answer) and (now := simulation.now) < 5:
+        if is_an_ok(output) and (now := simulation.now) < 5:
             simulation.add(Crash(now, "a"), Crash(now, "w"))
 
     return watcher
@@ -271,11 +279,84 @@ def crash_before_the_ok(simulation):
 
 @pytest.mark.parametrize("back_at", [25, 35])
 def test_a_start_that_was_saved_before_a_crash_evicts_nobody_if_its_sender_has_had_no_answer(back_at):
-    simulation = saved_but_not_answered(back_at)
+    simulation = saved_but_not_answered(back_at, is_numbered=True)
     lines = simulation.finish()
     assert check(simulation.scenario, lines) == {}
-    assert [reply.result for reply in replies(lines)] == ["ok", "ok"]
-    assert (states(lines, "s"), states(lines, "other")) == ([State.STALLED], [State.ACTIVE])
+    assert [reply.result for reply in replies(lines)] == ["ok", "refused"]
+    assert (states(lines, "s"), set(states(lines, "other"))) == ([], {State.ACTIVE})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/an-ok-with-no-room-after-a-crash.md")
+def test_an_interrupted_start_with_no_room_is_refused_although_it_has_no_number():
+    assert [reply.result for reply in replies(saved_but_not_answered(25).finish())] == ["ok", "refused"]
+
+
+def test_an_interrupted_start_with_no_number_and_no_room_gets_no_ok_and_evicts_nobody():
+    simulation = saved_but_not_answered(25, duration_s=60)
+    lines = simulation.finish()
+    assert check(simulation.scenario, lines).keys() <= {"answer"}
+    assert (len(replies(lines)), states(lines, "other")) == (1, [State.ACTIVE])
+
+
+def ask_with_numbers(simulation, request):
+    while (reply := ask(simulation, "a", request)).number:
+        request = replace(request, number=reply.number)
+    return reply
+
+
+def test_an_interrupted_start_that_was_refused_stays_away_after_a_crash_and_is_judged_afresh():
+    faults = Crash(40, "a"), Restart(41, "a", "empty")
+    simulation, request = with_its_sender_away(*faults, Stop(45, "other"), is_numbered=True)
+    simulation.run_until(25.1)
+    reply = ask_with_numbers(simulation, request)
+    assert (reply.result, reply.cause.why) == (Result.REFUSED, Why.FULL)
+    simulation.run_until(60)
+    assert simulation.relay("a").sessions() == []
+    assert ask_with_numbers(simulation, request).grant.state is State.ACTIVE
+
+
+def test_an_interrupted_start_is_refused_although_a_late_copy_of_its_first_attempt_comes_first():
+    simulation, request = with_its_sender_away(is_numbered=True)
+    simulation.run_until(25.1)
+    simulation.hosts["a"].ask(replace(request, number=stream.NEW_NUMBER), lambda _: None)
+    assert ask_with_numbers(simulation, request).result is Result.REFUSED
+
+
+def test_an_interrupted_start_that_has_been_listed_is_not_refused():
+    simulation, request = with_its_sender_away(is_numbered=True)
+    simulation.run_until(25.1)
+    while not simulation.relay("a").sessions():
+        assert simulation.now < 30
+        wait(simulation, 0.05)
+    assert ask_with_numbers(simulation, request) == stream.BUSY
+
+
+@pytest.mark.parametrize("repeat", ["a late copy", "a new call", "another asker with the same number", "no number"])
+def test_a_start_whose_ok_may_have_arrived_is_not_withdrawn_for_another_request(repeat):
+    simulation, request = with_its_sender_away(Stop(40, "other"), is_numbered=True)
+    simulation.run_until(25.1)
+    request = replace(request, waited_s=30)
+    if repeat == "a late copy":
+        assert [ask(simulation, "a", request).result for _ in range(2)] == [Result.NUMBERED] * 2
+    else:
+        changes = {"a new call": {"number": stream.NEW_NUMBER}, "no number": {"number": None}}.get(repeat, {"asker": 1})
+        assert ask_with_numbers(simulation, replace(request, **changes)) == stream.BUSY
+    simulation.run_until(50)
+    assert simulation.relay("a").session("s").grant.state is State.ACTIVE
+
+
+def test_a_second_sender_gets_its_ok_only_once_the_first_can_no_longer_have_the_start_withdrawn():
+    simulation = Simulation(mesh(["ab", "aw"]))
+    simulation.run_until(1)
+    oks = []
+
+    def note(host, output):
+        if is_an_ok(output):
+            oks.append(host.disk.syncs)
+
+    simulation.watch(note)
+    ask(simulation, "a", *(stream.Start(Stream("s", "b", LADDERS["flat"], 1), asker=asker) for asker in (1, 2)))
+    assert oks[0] < oks[1]
 
 
 def test_a_start_is_not_refused_for_a_fade_that_is_over_within_a_round_trip():
@@ -289,13 +370,14 @@ def test_a_start_that_is_repeated_after_a_crash_may_have_been_answered_and_so_is
     simulation.run_until(24)
     _, request = simulation.hosts["a"].senders.pop("s")._asking
     simulation.run_until(25.1)
-    assert ask(simulation, "a", request).result == "ok"
+    assert ask(simulation, "a", request) == stream.BUSY
+    assert ask(simulation, "a", stream.Show("s")).grant.state is State.STALLED
 
 
-def test_a_start_that_is_repeated_after_a_crash_is_stalled_until_it_has_room():
+def test_a_start_that_is_repeated_after_a_crash_gets_no_ok_until_it_has_room():
     simulation, request = with_its_sender_away(Stop(40, "other"))
     simulation.run_until(25.1)
-    assert ask(simulation, "a", request).grant.state is State.STALLED
+    assert ask(simulation, "a", request) == stream.BUSY
     simulation.run_until(45)
     reply = ask(simulation, "a", request)
     assert (reply.result, reply.grant.state) == (Result.OK, State.ACTIVE)
@@ -319,7 +401,7 @@ def states(lines, name):
 def test_a_start_that_was_never_answered_takes_no_air_however_late_it_is_asked_again(late_s, control):
     simulation, request = with_its_sender_away(control=control)
     simulation.run_until(25 + late_s)
-    assert ask(simulation, "a", request).grant.state is State.STALLED
+    assert ask(simulation, "a", request) == stream.BUSY
     assert states(simulation.finish(), "other") == [State.ACTIVE]
     assert simulation.relay("a").session("s").grant.state is State.STALLED
 
@@ -344,30 +426,39 @@ def test_a_recovered_stream_that_nobody_follows_runs_once_there_is_room_and_is_t
 
 
 def beside_a_stream_that_is_preempted(until):
-    """The other stream goes on to d, over a link on another channel that fades at 30 s."""
+    """The other stream goes on to d, over a link on another channel that fades at 30 s.
+
+    The sender of s never asks again. Returns the record, and the states of s with the times at which they began.
+    """
     links = [link("ab", channel=2), link("bc", 0.8), link("aw", channel=3), link("bx", channel=4)]
     fading = link("cd", ((0, 40), (30, 0.1), (until, 40)), channel=5)
     events = start(1, "ac", priority=1), start(20, "bd", "other"), Restart(25, "a"), Restart(25, "w")
     simulation = Simulation(mesh([*links, fading], *events, duration_s=60))
     simulation.watch(crash_before_the_ok(simulation))
-    return simulation
+    simulation.run_until(24)
+    del simulation.hosts["a"].senders["s"]
+    began = {}
+
+    def note(_, output):
+        if isinstance(output, stream.Grant) and output.stream == "s":
+            began.setdefault(output.state, simulation.now)
+
+    simulation.watch(note)
+    lines = simulation.finish()
+    assert check(simulation.scenario, lines).keys() <= {"answer", "driver"}  # both for want of that sender
+    return lines, began
 
 
 def test_a_recovered_stream_runs_on_the_idle_air_of_a_stream_that_stays_preempted():
-    simulation = beside_a_stream_that_is_preempted(until=100)
-    lines = simulation.finish()
-    assert (states(lines, "s"), states(lines, "other")) == (
-        [State.STALLED, State.ACTIVE],
-        [State.ACTIVE, State.PREEMPTED],
-    )
-    assert 10 <= rates(lines, "s")[-1].t - rates(lines, "other")[-1].t <= 14
-    assert not check(simulation.scenario, lines)
+    lines, began = beside_a_stream_that_is_preempted(until=100)
+    assert (list(began), states(lines, "other")) == ([State.STALLED, State.ACTIVE], [State.ACTIVE, State.PREEMPTED])
+    assert 10 <= began[State.ACTIVE] - rates(lines, "other")[-1].t <= 14
 
 
 @pytest.mark.parametrize("dip_s", [3, 9])
 def test_a_recovered_stream_leaves_the_seat_of_a_stream_that_a_dip_preempts(dip_s):
-    lines = beside_a_stream_that_is_preempted(until=30 + dip_s).finish()
-    assert states(lines, "s") == [State.STALLED]
+    lines, began = beside_a_stream_that_is_preempted(until=30 + dip_s)
+    assert list(began) == [State.STALLED]
     assert states(lines, "other") == [State.ACTIVE, State.PREEMPTED, State.ACTIVE]
 
 
@@ -395,11 +486,11 @@ def test_a_start_that_was_never_answered_evicts_nobody_however_its_sender_comes_
 
 
 @pytest.mark.parametrize("late_s", [0.1, 2, 60])
-def test_a_start_that_was_never_answered_evicts_nobody_with_the_grant_that_its_repeat_gets(late_s):
+def test_a_start_that_was_never_answered_evicts_nobody_with_the_grant_that_is_listed_after_its_repeat(late_s):
     simulation, request = with_its_sender_away()
     simulation.run_until(25 + late_s)
-    grant = ask(simulation, "a", request).grant
-    assert grant
+    assert ask(simulation, "a", request) == stream.BUSY
+    grant = ask(simulation, "a", stream.Show("s")).grant
     for crashes in (True, False, True):
         if crashes:
             simulation.add(Crash(simulation.now, "a"), Restart(simulation.now + 0.1, "a"))
@@ -408,12 +499,13 @@ def test_a_start_that_was_never_answered_evicts_nobody_with_the_grant_that_its_r
     assert states(simulation.finish(), "other") == [State.ACTIVE]
 
 
-def answered_before_the_crash(followed):
+def answered_before_the_crash(followed, crash_after_s=None):
     """As `saved_but_not_answered`, but the `ok` has arrived. Returns the version that came with it, too."""
     links = [link("ab", channel=2), link("bc", 0.8), link("aw", channel=3), link("bx", channel=4)]
-    simulation = Simulation(mesh(links, Crash(5, "a"), start(20, "bc", "other"), Restart(25, "a"), duration_s=100))
+    simulation = Simulation(mesh(links, start(20, "bc", "other"), Restart(25, "a"), duration_s=100))
     simulation.run_until(1)
     grant = ask(simulation, "a", stream.Start(stream.Stream("s", "c", LADDERS["flat"], 1, priority=1))).grant
+    simulation.add(Crash(5 if crash_after_s is None else simulation.now + crash_after_s, "a"))
     if followed:
         ask(simulation, "a", stream.Refresh("s"))
     return simulation, grant.version
@@ -433,9 +525,11 @@ def test_a_recovered_stream_has_its_rank_again_as_soon_as_it_is_followed(late_s,
     assert simulation.grant("other").state is State.PREEMPTED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/an-unanswered-start-evicts.md")
-def test_a_recovered_stream_has_its_rank_again_although_its_first_follower_comes_after_the_crash_and_shows_no_version():
-    simulation, _ = answered_before_the_crash(followed=False)
+@pytest.mark.parametrize("crash_after_s", [None, 0.2, 0], ids=["later", "soon", "at once"])
+def test_a_recovered_stream_has_its_rank_again_although_its_first_follower_comes_after_the_crash_and_shows_no_version(
+    crash_after_s,
+):
+    simulation, _ = answered_before_the_crash(followed=False, crash_after_s=crash_after_s)
     simulation.run_until(27)
     ask(simulation, "a", stream.Refresh("s"))
     wait(simulation, 30)
@@ -450,8 +544,9 @@ def test_a_stream_keeps_its_rank_if_its_home_crashes_just_after_a_follower_that_
     assert simulation.relay("a").session("s").grant.state is State.ACTIVE
 
 
-def test_a_stream_that_was_followed_before_the_crash_has_its_rank_again_with_no_follower():
-    simulation, _ = answered_before_the_crash(followed=True)
+@pytest.mark.parametrize("followed", [True, False])
+def test_a_stream_that_ran_before_the_crash_has_its_rank_again_with_no_follower(followed):
+    simulation, _ = answered_before_the_crash(followed)
     simulation.run_until(25 + 10)
     assert simulation.relay("a").session("s").grant.state is State.ACTIVE
 
@@ -525,3 +620,13 @@ def test_a_home_that_has_opened_millions_of_paths_still_keeps_its_seats_after_a_
     simulation.run_until(13)
     followed_late(simulation, 3)
     assert not check(simulation.scenario, simulation.finish())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/only-a-follower-saved-a-rank.md")
+def test_a_stream_keeps_its_rank_although_the_power_fails_everywhere_as_its_ok_arrives():
+    simulation, _ = answered_before_the_crash(followed=False, crash_after_s=0)
+    simulation.add(*(event for name in "bw" for event in (Crash(simulation.now, name), Restart(10, name))))
+    simulation.run_until(24)
+    simulation.restore({"a": {}})  # so that the outcome does not depend on the speed of its own sync
+    simulation.run_until(90)
+    assert simulation.relay("a").session("s").grant.state is State.ACTIVE

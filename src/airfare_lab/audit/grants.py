@@ -6,7 +6,7 @@ only to a whole layer, or to 0 while it is being stalled or preempted.
 `stale`: no stream is active on a path that has been broken throughout the last 3 s.
 
 `stall`: no stream is stalled on a route that has been whole and unchanged for 10 s. After its home's restart, faults
-within 2 hops of the home excuse a stall, and a stream that had never been active need only take free air.
+within 2 hops of the home excuse a stall.
 
 `version`: a sender applies only a higher version, except to stall itself, and never leaves `stopped`.
 """
@@ -16,19 +16,16 @@ from itertools import pairwise
 from math import inf
 
 from airfare.model.stream import State
-from airfare_lab.audit.admission import MEMORY_S, ROOMY
-from airfare_lab.audit.bases import BaseLoads
 from airfare_lab.audit.run import Breach, Run
 from airfare_lab.audit.signal import NEVER, Signal, greatest
 from airfare_lab.audit.streams import History
 from airfare_lab.record import Thin
-from airfare_lab.scenario import Crash, Restart
+from airfare_lab.scenario import Restart
 
 MOVE_S = 10.0  # the time allowed to leave a path that is no longer the route
 NOTICE_S = 3.0  # the time allowed for a sender to learn of a break
 RESUME_S = 10.0
 ENDING_S = 2.0  # a stream may be silenced this long before it is told that it has stopped
-RANK_SAVED_S = 0.5  # a home has saved by then that a stream has a follower which shows no version
 
 
 def base(run: Run) -> Iterator[Breach]:
@@ -77,13 +74,13 @@ def stale(run: Run) -> Iterator[Breach]:
             yield Breach(begin, f"{flow.stream.name} is active for {end - begin:.2f} s too long on a broken path")
 
 
-def stall(run: Run, bases: BaseLoads) -> Iterator[Breach]:
+def stall(run: Run) -> Iterator[Breach]:
     for stream in run.streams.values():
         for since, until in run.spans(stream.stalled):
             if min(stream.ended, run.duration_s) <= since + ENDING_S:
                 continue
             needless = Signal.during(since, until) & could_run(run, stream, since, until) & ~_stop_is_stuck(run, stream)
-            for begin, end in (needless & ~waits_for_free_air(run, bases, stream)).spans():
+            for begin, end in needless.spans():
                 yield Breach(begin, f"{stream.name} is stalled for {end - begin:.2f} s although its route is whole")
 
 
@@ -96,33 +93,6 @@ def could_run(run: Run, stream: History, since: float, until: float) -> Signal:
     if any((stream.opening.sent if is_first_grant else since - NOTICE_S) <= t <= until for t in restarts):
         return routed & run.air.sound_around(home).lowest(RESUME_S)
     return routed
-
-
-def _without_rank(run: Run, stream: History) -> Signal:
-    """When a stream may take only free air, because its home restarted before its sender had been given any.
-
-    A crash just after that looks the same to the home, unless the sender shows its version.
-    """
-    ran_at = stream.first(State.ACTIVE)
-    crashes = (t for t, fault in run.air.faults if isinstance(fault, Crash) and fault.relay == stream.start.home)
-    crashed_at = min((t for t in crashes if t >= ran_at), default=inf)
-    if not run.shows_versions and crashed_at < ran_at + RANK_SAVED_S:
-        ran_at = min(
-            (rate.t for rate in stream.rates if rate.state is State.ACTIVE and rate.t > crashed_at), default=inf
-        )
-    restarts = (t for t, fault in run.air.faults if isinstance(fault, Restart) and fault.relay == stream.start.home)
-    since = min((t for t in restarts if t > stream.opening.sent), default=inf)
-    return Signal.during(since, ran_at) if since < ran_at else NEVER
-
-
-def waits_for_free_air(run: Run, bases: BaseLoads, stream: History) -> Signal:
-    """When a stream has no rank, and has lately lacked the room that a new start would need."""
-    if not (unranked := _without_rank(run, stream)).ever():
-        return NEVER
-    return unranked & greatest(
-        routed & (bases.at_the_worst_lately(stream, path, RESUME_S + MEMORY_S, lambda _: True) > ROOMY)
-        for path, routed in stream.route.paths.items()
-    )
 
 
 def _stop_is_stuck(run: Run, stream: History) -> Signal:

@@ -43,9 +43,8 @@ class Flow:
 
 
 class Run:
-    def __init__(self, scenario: Scenario, lines: Sequence[record.Line], shows_versions: bool = True) -> None:
+    def __init__(self, scenario: Scenario, lines: Sequence[record.Line]) -> None:
         self.scenario = scenario
-        self.shows_versions = shows_versions  # whether its senders do so when they follow a stream
         self.duration_s = scenario.duration_s
         self.lines = sorted((replace(line, t=round(line.t, DIGITS)) for line in lines), key=lambda line: line.t)
         faults = ((line.t, scenario.events[line.event]) for line in self.each(record.Fault))

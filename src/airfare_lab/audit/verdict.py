@@ -48,9 +48,8 @@ class Audit:
         *,
         optimum: bool = True,
         cores: int | None = None,
-        shows_versions: bool = True,
     ) -> None:
-        self.run = Run(scenario, lines, shows_versions)
+        self.run = Run(scenario, lines)
         self.loads = Loads(self.run)
         self.queues = Queues(self.run)
         self.utility = Utility(self.run, cores or os.cpu_count() or 1) if optimum and not on_wifi(self.run) else None
@@ -72,7 +71,7 @@ class Audit:
             "preemption": preemptions.preemption(),
             "resume": preemptions.resume(),
             "stale": grants.stale(run),
-            "stall": grants.stall(run, bases),
+            "stall": grants.stall(run),
             "version": grants.version(run),
             "durability": saving.durability(run),
             "prices": saving.prices(saving.comebacks(run)),

@@ -6,7 +6,6 @@ from airfare.model.stream import State
 from airfare_lab.audit import Audit
 from airfare_lab.audit.answers import able_to_answer, allowed_s, answer, kept_waiting
 from airfare_lab.audit.bases import BaseLoads
-from airfare_lab.audit.grants import waits_for_free_air
 from airfare_lab.audit.preemption import Preemptions
 from airfare_lab.audit.run import Breach, Run
 from airfare_lab.audit.saving import comebacks, prices
@@ -39,7 +38,7 @@ def is_lateness(promise: str, breach: Breach, lines: Sequence[Line]) -> bool:
 def judge(trial: Trial, scenario: Scenario, lines: Sequence[Line]) -> dict[str, list[Breach]]:
     """Returns the breaches of each broken promise."""
     optimum = trial.policy == "airfare" and trial.climate not in (Climate.HARSH, Climate.HARSH_STEADY)
-    audit = Audit(scenario, lines, optimum=optimum, cores=1, shows_versions=trial.hazards.habits.show_versions)
+    audit = Audit(scenario, lines, optimum=optimum, cores=1)
     breaches = audit.judge(all_promises=True)
     bases = BaseLoads(audit.run)
     late, breaches["answer"] = breaches["answer"], sorted(answer(audit.run, bases, but_for_the_unseen=True))
@@ -69,8 +68,7 @@ def _left_hanging(run: Run, end: float) -> Iterator[tuple[str, Breach]]:
     for stream in run.streams.values():
         if able_to_answer(run, stream.start.home).always(begin, end):
             routed = stream.route.settled(AFTERMATH_S).at(end)
-            is_stalled = routed and stream.stalled.always(begin, end)
-            if is_stalled and not waits_for_free_air(run, BaseLoads(run), stream).at(end):
+            if routed and stream.stalled.always(begin, end):
                 yield "recovery", Breach(end, f"{stream.name} is still stalled")
             for each in stream.exchanges:
                 is_waiting = each.sent < begin and each.answered > end

@@ -168,21 +168,21 @@ def test_an_active_stream_cannot_escape_the_audit_by_naming_no_path(story):
 
 
 @pytest.mark.parametrize(
-    ("mbps", "wait", "is_excused"),
+    ("mbps", "wait"),
     [
-        pytest.param(0.9, 8, True, id="it has never run, and the air is full"),
-        pytest.param(10, 8, False, id="it has never run, and there is room"),
-        pytest.param(0.9, 0.5, False, id="it ran before the crash"),
+        pytest.param(0.9, 8, id="it has never run, and the air is full"),
+        pytest.param(10, 8, id="it has never run, and there is room"),
+        pytest.param(0.9, 0.5, id="it ran before the crash"),
     ],
 )
-def test_a_stream_may_stay_stalled_after_its_homes_crash_only_for_want_of_free_air(story, mbps, wait, is_excused):
+def test_a_stream_may_not_stay_stalled_after_its_homes_crash(story, mbps, wait):
     story.link("ab", mbps=mbps)
     story.start(1, "s", "ab", wait=wait)
     story.lines = [line for line in story.lines if line.t < 2]
     story.bounce("a", crash=2, restart=3)
     story.start(4, "other", "ba")
     story.tell(9, "s", State.STALLED)
-    assert ("stall" not in story.broken()) == is_excused
+    assert "stall" in story.broken()
 
 
 @pytest.mark.parametrize(

@@ -104,15 +104,15 @@ def test_a_dead_relay_does_not_explain_the_wait_of_a_start_that_plainly_does_not
 
 
 @pytest.mark.parametrize(
-    ("shows_versions", "crash", "mbps", "is_excused"),
+    ("shows_versions", "crash", "mbps"),
     [
-        pytest.param(False, 1.6, 0.9, True, id="its home cannot know that it ran"),
-        pytest.param(True, 1.6, 0.9, False, id="its sender shows a version"),
-        pytest.param(False, 2.1, 0.9, False, id="its home had time to save its rank"),
-        pytest.param(False, 1.6, 2, False, id="there is free air"),
+        pytest.param(False, 1.6, 0.9, id="its home cannot know that it ran"),
+        pytest.param(True, 1.6, 0.9, id="its sender shows a version"),
+        pytest.param(False, 2.1, 0.9, id="its home had time to save its rank"),
+        pytest.param(False, 1.6, 2, id="there is free air"),
     ],
 )
-def test_a_stream_that_has_run_may_lose_its_rank_only_if_nothing_shows_it(shows_versions, crash, mbps, is_excused):
+def test_a_stream_that_has_run_may_not_lose_its_rank(shows_versions, crash, mbps):
     story = Story(duration_s=60)
     story.link("ab", mbps=mbps)
     story.start(1, "s", "ab", wait=0.5)
@@ -120,4 +120,4 @@ def test_a_stream_that_has_run_may_lose_its_rank_only_if_nothing_shows_it(shows_
     story.tell(crash, "s", State.STALLED)
     story.start(15, "other", "ba")
     broken = judged(story, hazards=Hazards(habits=Habits(show_versions=shows_versions)))
-    assert ("recovery" not in broken) == is_excused
+    assert "recovery" in broken

@@ -32,7 +32,6 @@ def test_a_run_that_once_failed_keeps_its_promises(seed):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 def test_a_home_with_an_old_disk_saves_a_cap_although_one_of_its_two_neighbours_then_dies():
     """Whether the bug shows depends on which datagrams are lost."""
     for losses_seed in None, 1, 2, 3:

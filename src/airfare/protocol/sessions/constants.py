@@ -20,7 +20,8 @@ ASK_AGAIN_S = 1.5  # a start keeps its reservation this long for a sender that i
 REFUSAL_S = 1.0  # a refusal is remembered this long, so that a retry that was already in flight is not admitted
 
 # Admitted streams
-FOLLOWER_WAIT_S = 1.0  # a recovered stream applies for free air after this. Most are followed sooner, and never need to
+REPEAT_WAIT_S = 1.0  # a recovered stream with no rank is hidden this long, in case its start is repeated
+HIDDEN_S = LEAST_TO_RESERVE_S  # the repeat of its start can be refused for this long, while listings wait
 SUSPENDED_S = 90.0  # a stream that another box has ended stays stalled this long, in case its sender revives it
 PATH_TRIP_S = 2 * PROMISED_HOPS * HOP_S  # a round trip along the slowest path for which times are promised
 MOVE_S = PATH_TRIP_S + 3 * 2 * HOP_S  # to reserve a new path, with a roll call and a loss, while the old one is in use
