@@ -437,6 +437,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A sender's pause deepened a throttle's cut](a-senders-pause-deepened-a-throttles-cut.md)
 - [A sender hung or fell silent in states that nobody had planned](a-senders-unplanned-states.md)
 - [A neighbour's pause, or an outage, was learned as a queue](a-silence-was-learned-as-a-queue.md)
+- [A waiting stop kept a home on a full disk from resuming its streams](a-stop-kept-a-full-disk-from-resuming.md)
 - [A sector's pace went by the relays in reach](a-stopped-neighbour-slowed-its-sector.md)
 - [Stopping one rooftop's relay cut a download at another to 40%](a-stopped-relay-quartered-a-bystander.md)
 - [A test of a ceiling measured what a thread had read](a-test-measured-what-a-thread-had-read.md)
@@ -476,3 +477,5 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [Whoever was watching lost their place](viewers-lost-their-places.md)
 - [After a nearby stream had stopped, `why` named no limit](why-waited-for-an-idle-zone.md)
 - [A tiny reading after a huge one ended a steward](a-tiny-reading-ended-a-steward.md)
+- [Ten minutes passed for evidence that an absent disk had nothing](ten-minutes-passed-for-evidence.md)
+- [A cap was undone by a history that had not known of it](two-histories-undid-a-cap.md)

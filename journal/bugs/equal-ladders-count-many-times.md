@@ -9,3 +9,5 @@
 **The likely fix.** Share a ladder for as long as any row has it.
 
 **The test.** That of a ladder which counts once, in `tests/protocol/test_order_of_requests.py`.
+
+**It is fixed.** Each copy now counts the rows of each ladder by its digest, and gives equal ones the same object for as long as any row has it. That costs one more hash for each new row. The expected failure in `tests/protocol/test_order_of_requests.py` passes.

@@ -180,7 +180,6 @@ def test_a_home_that_remembers_too_many_different_ladders_makes_starts_wait(monk
     assert ask(simulation, "a", tiny("more")).result is Result.OK
 
 
-@pytest.mark.xfail(strict=True, reason="see journal/bugs/equal-ladders-count-many-times.md")
 def test_a_ladder_counts_once_although_many_others_have_come_between(monkeypatch):
     monkeypatch.setattr(constants, "MAX_REMEMBERED_LAYERS", len(NEWS.ladder) + 1)
     simulation = running()
@@ -359,6 +358,14 @@ def test_a_numbered_start_that_was_saved_before_a_crash_is_not_refused_when_it_i
     assert (ask(simulation, "a", attempt).result, live(simulation)) == (Result.OK, {"s": None})
 
 
+def gets_its_ok_once_there_is_room(simulation, request):
+    """No disk shows that it has had one."""
+    assert (ask(simulation, "a", request).result, live(simulation)) == (Result.UNAVAILABLE, {"s": None})
+    simulation.add(Restart(simulation.now, "c"))
+    wait(simulation, 10)
+    assert ask(simulation, "a", request).grant.state is State.ACTIVE
+
+
 def runs_once_there_is_room(simulation, request):
     reply = ask(simulation, "a", request)
     assert (reply.result, reply.grant.state) == (Result.OK, State.STALLED)
@@ -400,7 +407,7 @@ def test_a_stream_that_was_followed_just_before_the_crash_is_not_refused_althoug
     now = simulation.now
     simulation.add(*(Crash(now, relay) for relay in "abc"), Restart(now + 1, "a", "empty"), Restart(now + 1, "b"))
     wait(simulation, 5)
-    assert ask(simulation, "a", Start(NEWS)).result is Result.OK
+    gets_its_ok_once_there_is_room(simulation, Start(NEWS))
 
 
 @pytest.mark.parametrize("shows_version", [True, False])
@@ -512,7 +519,8 @@ def test_a_start_is_not_disowned_if_another_sender_had_only_just_followed_the_st
     now = simulation.now
     simulation.add(*(Crash(now, relay) for relay in "abc"), Restart(now + 1, "a", "empty"), Restart(now + 1, "b"))
     wait(simulation, 5)
-    assert [answers[0].result, insist(simulation, first).result] == [Result.OK, Result.OK]
+    assert answers[0].result is Result.OK
+    gets_its_ok_once_there_is_room(simulation, first)
 
 
 def pushed_grants(simulation, monkeypatch):
@@ -543,6 +551,7 @@ def test_the_follower_of_a_recovered_stream_is_not_told_stopped_when_its_start_i
     wait(simulation, 3)
     if has_room:
         assert insist(simulation, request).result is Result.OK
+        wait(simulation, 1)
     else:
         runs_once_there_is_room(simulation, request)
     assert grants[-1].state is State.ACTIVE and State.STOPPED not in {grant.state for grant in grants}
@@ -664,3 +673,20 @@ def test_a_stream_that_is_stopped_as_its_home_recovers_is_in_every_listing(disk)
             wait(simulation, 0.01)
             assert simulation.relay("a").sessions() != []
         assert simulation.relay("a").session("s").grant.state is State.STOPPED
+
+
+@across_faults
+@pytest.mark.parametrize(("waited_s", "result"), [(700, Result.REFUSED), (60, Result.OK)], ids=["retry", "new start"])
+def test_a_start_that_was_first_sent_before_a_forgotten_stop_does_not_undo_it(fault, waited_s, result):
+    simulation = admitted()
+    assert ask(simulation, "a", Stop("s")).result is Result.OK
+    wait(simulation, 680)
+    suffer(simulation, fault)
+    assert ask(simulation, "a", Start(NEWS, waited_s=waited_s)).result is result
+
+
+def test_a_start_that_has_waited_for_long_is_not_refused_for_the_stop_of_another_name():
+    simulation = admitted()
+    assert ask(simulation, "a", Stop("s")).result is Result.OK
+    wait(simulation, 680)
+    assert ask(simulation, "a", Start(replace(NEWS, name="other"), waited_s=700)).result is Result.OK

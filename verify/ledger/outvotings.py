@@ -50,6 +50,8 @@ class Overriding(Story):
         for _ in range(rng.randint(1, 4)):
             world.work("h")
             world.boot("h", rng.randrange(4))
+        for _ in range(rng.randint(0, 2)):
+            self._override_with(savers)
         world.ask("h", world.request("cap", "fixed"))
         world.spoil("h", backup, is_noticed=rng.random() < 0.5)
         self._restart_with_others("h", set())
@@ -60,3 +62,13 @@ class Overriding(Story):
             world.repair()
             row = world.homes["h"].owner("fixed")
             world.expect(bool(reply.is_final and row and row.cap[1] == cap.value), True, "a trusted disk's cap is lost")
+
+    def _override_with(self, savers: frozenset[str]) -> None:
+        """The history that will be lost has had a `--trust-disk` too."""
+        world = self.world
+        world.homes["h"].enrol(f"gone{world.draw()}")
+        world.work("h")
+        world.boot("h", self.rng.randrange(4))
+        world.work("h")
+        world.homes["h"].override(tuple(map(world.replica, sorted(savers))))
+        world.work("h")

@@ -102,8 +102,8 @@ class Client:
                 _acknowledge_now(tcp)
             await self._http.close()
 
-    # `new_name` gains a start within seconds after a power cut that leaves neighbours dead, in place of up to ten
-    # minutes. Off because an absent neighbour may know a name that has been used before. Turn it on for a random name.
+    # `new_name` gains a start within seconds after a power cut that leaves neighbours dead, in place of a wait
+    # for them. Off because an absent neighbour may know a name that has been used before. Turn it on for a random name.
     # See journal/a-simpler-api.md.
     async def start(
         self, stream: Stream, *, new_name: bool = False, asker: int | None = None, unanswered: bool = False

@@ -224,6 +224,10 @@ def _readiness(config: Config, status: RelayStatus) -> Iterator[Finding]:
     if status.missing_voters:
         fact = f"it can save no start, cap or stop without {', '.join(status.missing_voters)}"
         yield Finding(Level.WARN, "relay", fact, "Bring them back up. If renamed or gone for good, see --trust-disk.")
+    elif status.unread:
+        fact = f"it has not heard {', '.join(status.unread)}, so listings and starts without new_name may get 503"
+        mend = "That ends after ten minutes, unless it has lost a disk. If they are gone for good, see --trust-disk."
+        yield Finding(Level.WARN, "relay", fact, mend)
     if status.in_doubt:
         fact = f"{len(status.in_doubt)} streams wait for a neighbour that may know of a later stop or cap"
         yield Finding(Level.WARN, "relay", fact, "Bring it back up, or start them anew under other names.")

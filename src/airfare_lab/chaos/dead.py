@@ -17,7 +17,7 @@ WAITING = "waiting"
 REVIVED_AFTER_S = 0.001
 CATCHING_UP_S = 35.0
 GIVING_UP_S = UNREMEMBERED_S
-"""After this long, a start no longer waits for absent neighbours."""
+"""After this long, a home that has kept its disk no longer waits for a neighbour that is no replica."""
 
 
 def may_wait(run: Run, hazards: Hazards, stream: History, begin: float, end: float) -> bool:
@@ -29,8 +29,8 @@ def may_wait(run: Run, hazards: Hazards, stream: History, begin: float, end: flo
     if opening.answered > end and not hazards.habits.new_names:
         has_run_long = run.air.running[home].always(end - GIVING_UP_S, end) and opening.sent < end - GIVING_UP_S
         panels = Quorums(run.air, home, hazards.backups)
-        is_stuck = panels.may_wait(begin, end) or panels.may_await_a_neighbour(end - GIVING_UP_S, end)
-        if (is_stuck or waits_unremembered(run, home).at(begin)) and not has_run_long:
+        is_awaited = panels.may_await_a_neighbour(end - GIVING_UP_S, end) or waits_unremembered(run, home).at(begin)
+        if panels.may_wait(begin, end) or panels.may_need_a_neighbour(end) or (is_awaited and not has_run_long):
             return True
     saves = [each.acknowledged for each in stream.exchanges if each.acknowledged < end]
     return Quorums(run.air, home, hazards.backups, saves, new_name_at=opening.sent).may_wait(begin, end)

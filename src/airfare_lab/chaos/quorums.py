@@ -98,6 +98,14 @@ class Quorums:
         if (boot := max(boots, default=since)) <= since:
             return False
         enrolled_since = -WARM_UP_S if any(boots.values()) else max(min(boots) - ROSTER_S, -WARM_UP_S)
+        return self._has_missed_one(enrolled_since, boot, end)
+
+    def may_need_a_neighbour(self, end: float) -> bool:
+        """Whether the home has lost its disk, and has not heard one of its earlier neighbours since."""
+        losses = [t for t, relay, is_empty in self._restarts if relay == self._home and is_empty and t < end]
+        return bool(losses) and self._has_missed_one(-WARM_UP_S, max(losses), end)
+
+    def _has_missed_one(self, enrolled_since: float, boot: float, end: float) -> bool:
         roster = (link for link in self._links.values() if link.ever(enrolled_since, boot))
         return not all(link.lowest(JOINING_S).ever(min(boot + JOINING_S, end), end) for link in roster)
 

@@ -54,9 +54,17 @@ def test_a_wait_is_needed_only_if_too_few_of_the_homes_voters_are_left(neighbour
 
 
 @pytest.mark.parametrize(
-    ("new_names", "end", "is_needed"), [(True, 90, False), (False, 90, True), (False, 640, True), (False, 650, False)]
+    ("disk", "end", "is_needed"), [("kept", 630, True), ("kept", 650, False), ("empty", 650, True)]
 )
-def test_a_start_after_a_power_cut_may_wait_only_if_its_name_is_not_new_and_for_ten_minutes(new_names, end, is_needed):
+def test_a_plain_start_may_wait_for_a_spare_neighbour_beyond_ten_minutes_only_after_a_lost_disk(disk, end, is_needed):
+    run = unanswered(
+        star("xyzd", Crash(5, "x"), Crash(20, "h"), Restart(21, "h", disk), start(30, "hd"), duration_s=end)
+    )
+    assert may_wait(run, Hazards(habits=Habits(new_names=False)), run.streams["s"], end - 30, end) is is_needed
+
+
+@pytest.mark.parametrize(("new_names", "end", "is_needed"), [(True, 90, False), (False, 90, True), (False, 650, True)])
+def test_a_start_after_a_power_cut_may_wait_only_if_its_name_is_not_new(new_names, end, is_needed):
     faults = *crash(20, "hxy"), Restart(21, "h")
     run = unanswered(star("xyd", *faults, start(30, "hd"), duration_s=end))
     hazards = Hazards(habits=Habits(new_names=new_names))

@@ -97,5 +97,5 @@ def test_a_home_denies_no_saved_stream_however_long_its_replicas_wait_for_their_
     another = stream.Stream("capped", "z", LADDERS["flat"], 0)
     for request in stream.Show("capped"), stream.Cap("capped", 1000), stream.Refresh("capped"), stream.Start(another):
         assert ask(simulation, "h", request).result is stream.Result.UNAVAILABLE
-    confirmed(simulation, stream.Start(stream.Stream("unused", "z", LADDERS["flat"], 0)))
+    confirmed(simulation, stream.Start(stream.Stream("unused", "z", LADDERS["flat"], 0), new_name=True))
     assert listing(simulation, 1020) == {"capped": None, "stopped": None, "unused": None}

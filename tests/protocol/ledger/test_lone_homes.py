@@ -71,17 +71,22 @@ def test_an_empty_home_denies_no_name_while_its_replicas_are_away_and_still_take
     assert listing(simulation, REMEMBER_S + 100) is None
     for request in Show("capped"), Refresh("capped"), Cap("capped", 1000), Stop("stopped"), Show("typo"):
         assert ask(simulation, "h", request).result is Result.UNAVAILABLE
-    confirmed(simulation, Start(Stream("plain", "d", LADDERS["flat"], 0)))
-    assert listing(simulation, 2 * REMEMBER_S + 5) == {"capped": None, "stopped": None, "plain": None}
+    assert ask(simulation, "h", Start(Stream("capped", "d", LADDERS["flat"], 0))).result is Result.UNAVAILABLE
+    confirmed(simulation, Start(Stream("new", "d", LADDERS["flat"], 0), new_name=True))
+    assert listing(simulation, 2 * REMEMBER_S + 5) == {"capped": None, "stopped": None, "new": None}
     assert ask(simulation, "h", Show("typo")).result is Result.UNKNOWN
 
 
 @pytest.mark.parametrize("come_back", [True, False])
 def test_an_empty_disk_holds_no_stream_for_long_dead_replicas_that_kept_none(come_back):
-    """One of them may have returned and saved a start, so listings and unknown names wait for ten minutes."""
+    """One of them may have returned and saved a start, so listings and unknown names wait for them or the operator."""
     faults = *crash(10, "xyz"), *crash(REMEMBER_S + 50, "h"), Restart(REMEMBER_S + 51, "h", "empty")
     simulation = play(star("xyzd", *faults, start(20, "hd"), duration_s=3 * REMEMBER_S))
     assert (served(simulation, REMEMBER_S + 57), listing(simulation, REMEMBER_S + 57)) == ({"s": None}, None)
     simulation.add(*restart(simulation.now, "xyz" * come_back))
-    assert listing(simulation, REMEMBER_S + 60 + (0 if come_back else REMEMBER_S)) == {"s": None}
+    if not come_back:
+        assert listing(simulation, 2 * REMEMBER_S + 60) is None
+        simulation.trust_disk("h")
+        simulation.add(*crash(simulation.now, "h"), Restart(simulation.now + 0.1, "h"))
+    assert listing(simulation, simulation.now + 3) == {"s": None}
     assert ask(simulation, "h", Show("typo")).result is Result.UNKNOWN

@@ -251,12 +251,14 @@ def test_a_retry_that_comes_after_the_home_has_gone_on_gets_the_stop_from_the_re
     assert ask(simulation, "h", stream.Start(stream.Stream("new", "d", LADDERS["news"], 270))).result is Result.OK
 
 
-def test_a_start_that_does_not_say_how_long_it_has_waited_is_taken_ten_minutes_after_the_restart():
-    simulation, _ = stopped_on_an_absent_disk()
+def test_a_start_that_does_not_say_how_long_it_has_waited_is_taken_once_the_only_replica_is_back():
+    simulation, _ = stopped_on_an_absent_disk(Restart(700, "x"))
     new = stream.Start(stream.Stream("new", "d", LADDERS["news"], 100))
     simulation.run_until(46 + REMEMBER_S - 15)
     assert ask(simulation, "h", new).result is Result.UNAVAILABLE
     simulation.run_until(46 + REMEMBER_S + 5)
+    assert ask(simulation, "h", new).result is Result.UNAVAILABLE
+    simulation.run_until(700)
     assert ask(simulation, "h", new).result is Result.OK
 
 

@@ -59,7 +59,7 @@ def test_a_late_attempt_does_not_bring_back_a_start_that_was_never_committed():
 def test_a_start_as_the_library_sends_it_is_answered_soon_after_abandonment():
     scenario = star("xyzd", *STARTS, *X_AND_Y_STAY_DEAD, start(20, "hd", "new"), duration_s=700)
     simulation = play(scenario, hazards=Hazards(habits=Habits(like_the_library=True, new_names=False)))
-    assert replies(simulation.finish())[2].t < SERVING_AT + 5
+    assert [reply.t < SERVING_AT + 5 for reply in replies(simulation.finish())] == [True] * 3
 
 
 def test_a_home_whose_third_neighbour_is_long_gone_can_do_with_one_of_the_other_two():

@@ -4,8 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from airfare.model.stream import Cap, Refresh, Result, Show, Start, Stop, Stream
-from airfare_lab.scenario import Crash, Pause, Restart, Resume
+from airfare.protocol.ledger.book import Book
+from airfare_lab.scenario import Crash, Heal, Partition, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
+from airfare_lab.simulator.hazards import DiskState, DiskTrouble, Hazards
 from tests.protocol.flows.test_tails import beside_a_first_neighbour, mixed
 from tests.protocol.ledger.stars import (
     CHANGED,
@@ -103,9 +105,31 @@ def test_one_bad_disk_hides_no_stream_that_a_long_absent_neighbour_came_back_to_
     assert listing_once_back(simulation, t + 100, "d") == {"s": None, "kept": None}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a neighbour that is no replica is awaited for 600 s")
-def test_one_bad_disk_hides_no_stream_whose_only_other_copy_stays_off_for_over_ten_minutes():
-    assert listing(saved_with_d_alone("xyzvw", "empty"), 2 * REMEMBER_S) is None
+@pytest.mark.parametrize("disk", ["empty", pytest.param("old", marks=LOOKS_LIKE_A_RESTART)])
+@pytest.mark.parametrize("meanwhile", [(), (Crash(50, "h"), Restart(51, "h"))], ids=["running", "restarted"])
+def test_one_bad_disk_hides_no_stream_whose_only_other_copy_stays_off_for_over_ten_minutes(disk, meanwhile):
+    simulation = saved_with_d_alone("xyzvw", disk, *meanwhile)
+    assert (listing(simulation, 2 * REMEMBER_S), simulation.relay("h").status().unread) == (None, ("d",))
+    assert [ask(simulation, "h", each).result for each in (RIVAL, Show("kept"))] == [Result.UNAVAILABLE] * 2
+    assert listing_once_back(simulation, 3 * REMEMBER_S, "d") == {"kept": None}
+
+
+@pytest.mark.parametrize("meanwhile", [(), (Crash(699, "h"), Restart(700, "h"))], ids=["running", "restarted"])
+def test_an_unanswered_start_that_listings_have_lacked_returns_only_if_its_sender_asks(meanwhile, monkeypatch):
+    faults = *crash(12, "hy"), Heal(14), Restart(15, "h"), Restart(700, "y"), *meanwhile
+    full_disk = Hazards(disks=(DiskTrouble("h", 9, 13, DiskState.FULL),))
+    simulation = play(star("xyzd", *faults, duration_s=800), hazards=full_disk)
+    simulation.run_until(9.6)
+    simulation.hosts["h"].ask(KEPT, lambda _: None)
+    begin = Book._begin
+
+    def cut_off_and_begin(*arguments, **options):
+        simulation.add(Partition(simulation.now, ("h", "y")))
+        begin(*arguments, **options)
+
+    monkeypatch.setattr(Book, "_begin", cut_off_and_begin)
+    assert [listing(simulation, t) for t in (690, 720)] == [{}, {}]
+    assert ask(simulation, "h", Refresh("kept")).result is ask(simulation, "h", KEPT).result is Result.OK
 
 
 def test_a_gateway_that_is_restored_to_before_its_first_neighbour_waits_for_a_copy_that_has_a_vote():

@@ -38,9 +38,10 @@ def answer_at(simulation, t):
 
 @pytest.mark.parametrize("has_missed_a_stop", [False, True])
 def test_a_start_waits_for_as_long_as_two_absent_replicas_may_have_its_stop(has_missed_a_stop):
-    simulation = gone_on_without_x_and_y(has_missed_a_stop=has_missed_a_stop)
+    simulation = gone_on_without_x_and_y(*restart(650, "xy"), has_missed_a_stop=has_missed_a_stop)
     assert answer_at(simulation, 17 + REMEMBER_S - 15).result is Result.UNAVAILABLE
-    assert answer_at(simulation, 17 + REMEMBER_S + 15).result is Result.OK
+    assert answer_at(simulation, 17 + REMEMBER_S + 15).result is Result.UNAVAILABLE
+    assert answer_at(simulation, 655).result is (Result.REFUSED if has_missed_a_stop else Result.OK)
 
 
 @pytest.mark.parametrize("meanwhile", [(), (Pause(80, "h"), Resume(83, "h"))], ids=["running", "paused"])

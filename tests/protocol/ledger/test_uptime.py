@@ -34,6 +34,9 @@ def test_an_expired_stop_does_not_end_the_next_stream_of_its_name_after_a_bad_di
     if disk == "empty":  # d may have come back, and saved a stream of that name.
         assert ask(simulation, "h", CAM).result is Result.UNAVAILABLE
         wait(simulation, REMEMBER_S)
+        assert ask(simulation, "h", CAM).result is Result.UNAVAILABLE
+        simulation.trust_disk("h")
+        reboot(simulation)
     assert confirmed(simulation, CAM).grant.state is State.ACTIVE
     confirmed(simulation, Refresh("cam"))
     reboot(simulation)
@@ -69,6 +72,7 @@ def test_a_stop_on_a_disk_that_was_away_for_long_does_not_end_a_later_stream_of_
     confirmed(simulation, cam)
     confirmed(simulation, Stop("cam"))
     simulation.add(*crash(simulation.now, "xyzvw"))
+    simulation.trust_disk("h")
     reboot(simulation, {})
     wait(simulation, REMEMBER_S + 60)
     for _ in range(restarts):

@@ -129,7 +129,10 @@ def test_an_empty_home_recovers_a_ledger_that_takes_more_datagrams_than_it_can_q
         assert ask(simulation, "h", stream.Start(stream.Stream(name, "d", ((1, 1.0),), 0))).cause.why is Why.CANCELLED
 
 
-@pytest.mark.parametrize("neighbours", ["xd", "xyd"])
+ON_ONE_DISK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its new epoch would be on one disk alone")
+
+
+@pytest.mark.parametrize("neighbours", [pytest.param("d", marks=ON_ONE_DISK), "xd", "xyd"])
 def test_a_home_that_restarts_on_a_full_disk_resumes_its_streams_and_confirms_no_change(neighbours):
     scenario = star(neighbours, *STARTS, *changes(10), Crash(20, "h"), Restart(21, "h"))
     simulation = play(scenario, hazards=Hazards(disks=(DiskTrouble("h", 19, 50, DiskState.FULL),)))
@@ -137,7 +140,6 @@ def test_a_home_that_restarts_on_a_full_disk_resumes_its_streams_and_confirms_no
     assert ask(simulation, "h", stream.Cap("capped", 500)).result is stream.Result.UNAVAILABLE
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stop is written before the home has taken over")
 def test_a_home_that_restarts_on_a_full_disk_resumes_its_streams_although_a_stop_waits():
     scenario = star("xyd", *STARTS, Crash(20, "h"), Restart(21, "h"), *changes(21.01))
     simulation = play(scenario, hazards=Hazards(disks=(DiskTrouble("h", 19, 50, DiskState.FULL),)))

@@ -1,0 +1,61 @@
+"""Endings for any story, in which ten minutes pass. That is no evidence of what an absent disk has."""
+
+from airfare.model.stream import Start
+from airfare.protocol.ledger.book import Verdict
+from airfare.protocol.ledger.constants import REMEMBER_S
+from verify.ledger.judge import Request, stream_of
+from verify.ledger.stories import Story
+
+
+class Outwaiting(Story):
+    def play(self) -> None:
+        super().play()
+        self.world.work("h")
+        start = self.world.request("start", "kept")._replace(is_new_name=True)
+        self.rng.choice([self._hide_a_start, self._leak_a_start, self._retry_a_stopped_start])(start)
+
+    def _hide_a_start(self, start: Request) -> None:
+        """Its only other copies stay off. The home knows that its disk is bad, or else those are its replicas."""
+        world, rng = self.world, self.rng
+        backup, is_noticed = world.disks["h"], rng.random() < 0.5
+        savers = [rng.choice(world.nodes)] if is_noticed else rng.sample(world.nodes[:5], 1 + (len(world.nodes) > 2))
+        world.links["h"] = frozenset(savers)
+        world.work("h")
+        assert world.ask("h", start)[1].verdict is Verdict.OK
+        world.spoil("h", rng.choice([backup, None]) if is_noticed else backup, is_noticed)
+        self._restart_with_others("h", set())
+        for _ in range(2):
+            world.ten_minutes("h")
+            for request in Request("follow", start.name), world.request("start", start.name):
+                world.expect(not world.ask("h", request)[1].is_final, True, "time alone ends a wait for a disk")
+            world.boot("h")
+
+    def _leak_a_start(self, start: Request) -> None:
+        """It reaches one replica, which is off for ten minutes after the home's crash."""
+        world = self.world
+        if len(world.nodes) < 3:
+            return
+        while number := world.attempt("h", start, is_awaited=False).number:
+            start = start._replace(number=number)
+        world.links["h"] = frozenset([self.rng.choice(world.nodes[:5])])
+        self.leak("h")
+        self._restart_with_others("h", set())
+        world.ten_minutes("h")
+        assert world.homes["h"].look(start.name).verdict is Verdict.UNKNOWN
+        if self.rng.random() < 0.5:
+            world.work("h")
+            world.boot("h")
+        world.repair()
+        world.expect(world.homes["h"].look(start.name).verdict is Verdict.UNKNOWN, True, "a start returns unasked")
+
+    def _retry_a_stopped_start(self, start: Request) -> None:
+        world = self.world
+        for request in start, Request("stop", start.name):
+            assert world.ask("h", request)[1].verdict is Verdict.OK
+        world.ten_minutes("h")
+        world.work("h")
+        if self.rng.random() < 0.5:
+            world.spoil("h")
+            world.repair()
+        retry = Start(stream_of(start.name, start.value), waited_s=2 * REMEMBER_S)
+        world.expect(world.homes["h"].may_have_been_stopped(retry), True, "a late retry undoes a stop")
