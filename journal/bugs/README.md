@@ -422,6 +422,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A stop that waited for replicas was forgotten early](a-late-stop-was-forgotten-early.md)
 - [A gateway with no neighbour waited for ever](a-lone-gateway-waited-for-ever.md)
 - [A new household could not borrow its own reservation](a-new-household-could-not-borrow-its-own-reservation.md)
+- [One dead replica after a power cut stalled all of a gateway's streams](a-power-cut-stalled-a-gateway.md)
 - [A tail's queue of over 3 s was not learned](a-queue-of-over-3-s-was-not-learned.md)
 - [A receipt of a stop was answered as running](a-receipt-of-a-stop-was-ignored.md)
 - [A rooftop that got a relay escaped the stated link before it](a-relay-escaped-a-stated-tail.md)

@@ -62,3 +62,4 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 | `outside-in-six-parts/` | a pass of the outside runs in six parts | [independent-check](../independent-check.md) |
 | `prompt-lanes-beside-an-advertisement.patch` | two economies of the transport, taken back for the default core | [changed-tests-of-2.0](../changed-tests-of-2.0.md) |
 | `chaos/` | restarts in full meshes with lopsided links | [the-stewards-rarer-wrong-answers](../the-stewards-rarer-wrong-answers.md) |
+| `three-of-five.patch` | commits on three of five replicas | [a-power-cut-stalled-a-gateway](../bugs/a-power-cut-stalled-a-gateway.md) |

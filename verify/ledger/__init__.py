@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from verify.explorer import Model
+from verify.ledger.hubs import Hub
 from verify.ledger.outvotings import Outvoting, Overriding
 from verify.ledger.outwaitings import Outwaiting
 from verify.ledger.overtakings import Overtaking
@@ -42,6 +43,7 @@ def cases(quick: bool) -> Iterator[Model[Any]]:
     if quick:
         yield from (Stories(range(first, first + 150)) for first in (0, 150))
         yield from (Stories(range(50), kind) for kind in (Overtaking, Outvoting, Overriding, Outwaiting))
+        yield Stories(range(20), Hub)
         return
     yield SmallCase(2, bad=1, requests="cap stop")
     yield SmallCase(2, bad=1, requests="cap cap")
@@ -53,5 +55,5 @@ def cases(quick: bool) -> Iterator[Model[Any]]:
     yield SmallCase(3, bad=1, requests="cap")
     yield SmallCase(1, bad=2, requests="cap stop")
     yield SmallCase(1, bad=1, requests="start again stop", has_a_stream=False)
-    yield from (Stories(range(2000), kind) for kind in (Stranding, Overtaking, Outvoting, Overriding, Outwaiting))
+    yield from (Stories(range(2000), kind) for kind in (Stranding, Overtaking, Outvoting, Overriding, Outwaiting, Hub))
     yield from (Stories(range(first, first + 2000)) for first in range(0, 40_000, 2000))

@@ -1,5 +1,6 @@
 """Random stories in which the only good copy of a change is on a neighbour that is off."""
 
+from verify.ledger.machines import seated
 from verify.ledger.stories import Story
 
 
@@ -45,7 +46,7 @@ class Overriding(Story):
         """After any story, the operator restores a backup and gives up the replicas that have a later cap."""
         super().play()
         world, rng = self.world, self.rng
-        backup, savers = world.disks["h"], frozenset(rng.sample(world.nodes[:5], 1 + (len(world.nodes) > 2)))
+        backup, savers = world.disks["h"], frozenset(rng.sample(seated(world.nodes), 1 + (len(world.nodes) > 2)))
         world.links["h"] = savers
         for _ in range(rng.randint(1, 4)):
             world.work("h")
@@ -55,7 +56,7 @@ class Overriding(Story):
         world.ask("h", world.request("cap", "fixed"))
         world.spoil("h", backup, is_noticed=rng.random() < 0.5)
         self._restart_with_others("h", set())
-        if replicas := world.live("h")[:5]:
+        if replicas := seated(world.live("h")):
             world.has_forked = True
             world.homes["h"].override(replicas)
             cap, reply = world.ask("h", world.request("cap", "fixed"))

@@ -10,7 +10,7 @@ from random import Random
 from airfare.model.stream import NEW_NUMBER
 from airfare.protocol.ledger.facts import Copy, Gone, Replica, Row
 from verify.ledger.judge import Reply, Request
-from verify.ledger.machines import Disk, Offer
+from verify.ledger.machines import Disk, Offer, seated
 from verify.ledger.world import World
 
 FIXED_NAMES = ("news", "film")
@@ -261,7 +261,7 @@ class Story:
     def tend(self, box: str) -> None:
         """Safety must not depend on which neighbours the home chooses, nor on what gets through meanwhile."""
         world, rng = self.world, self.rng
-        nodes = sorted(rng.sample(world.nodes, rng.randint(1, rng.randint(1, len(world.nodes[:5])))))
+        nodes = sorted(rng.sample(world.nodes, rng.randint(1, rng.randint(1, len(seated(world.nodes))))))
         world.say(box, "wants", nodes)
         world.wanted, keeps = tuple(map(world.replica, nodes)), rng.choice([1, 1, 0.5, 0])
         for _ in range(rng.randint(1, 3)):
@@ -346,4 +346,4 @@ class Story:
         world.say(box, "trusts its disk")
         world.has_forked = True
         for panel in world.homes[box].panels_in_use() if world.live(box) else ():
-            world.homes[box].found(panel.id, world.live(box)[:5])
+            world.homes[box].found(panel.id, seated(world.live(box)))

@@ -17,7 +17,7 @@ from airfare_lab.audit.signal import INSTANT_S, instants
 from airfare_lab.scenario import WARM_UP_S, Crash, Restart
 from airfare_lab.simulator.disk import OLD_DISK_S
 
-SEATS = 5
+SEATS, HUB_SEATS, HUB_QUORUM = 5, 7, 4
 JOINING_S = 5.0
 """A neighbour has a seat, if one is free, once its link has worked for this long."""
 ROUND_TRIP_S = 1.5
@@ -33,14 +33,15 @@ Lineups: TypeAlias = NDArray[np.bool_]
 
 
 class AllLineups:
-    """Every way to seat up to five neighbours. A hub has tens of thousands, so they are examined all at once."""
+    """Every way to seat up to five neighbours, or seven. A hub has very many, so they are examined all at once."""
 
     def __init__(self, neighbours: Iterable[str]) -> None:
         self._bits = {name: 1 << n for n, name in enumerate(neighbours)}
-        seats = [sum(each) for size in range(SEATS + 1) for each in combinations(self._bits.values(), size)]
+        sizes = *range(SEATS + 1), HUB_SEATS
+        seats = [sum(each) for size in sizes for each in combinations(self._bits.values(), size)]
         self._seats = np.array(seats, np.int64)
         self.sizes = np.bitwise_count(self._seats)
-        self.quorums = np.minimum((self.sizes + 1) // 2, 2)
+        self.quorums = np.where(self.sizes == HUB_SEATS, HUB_QUORUM, np.minimum((self.sizes + 1) // 2, 2))
 
     def seated(self, names: Iterable[str]) -> NDArray[np.uint8]:
         """Returns how many of these relays each lineup seats."""
@@ -53,7 +54,8 @@ class AllLineups:
 
     def choices(self, live: frozenset[str], dead: frozenset[str]) -> Lineups:
         """Returns the lineups that a home may choose. A dead neighbour keeps its seat only as the third of three."""
-        best, kept = min(len(live), SEATS), min(len(dead), len(live) == 2)
+        best = HUB_SEATS if len(live) >= HUB_SEATS else min(len(live), SEATS)
+        kept = min(len(dead), len(live) == 2)
         return np.asarray((self.seated(live) == best) & (self.seated(dead) == kept) & (self.sizes == best + kept))
 
     def _mask(self, names: Iterable[str]) -> int:
@@ -116,7 +118,7 @@ class Quorums:
             return has_quorum
         missing = every.sizes - every.seated(live - standing.emptied) + (self._home in standing.emptied)
         is_unsure = (every.seated(live) < every.sizes) | (every.quorums == 1)
-        missing = missing + is_unsure * every.seated(live & standing.restarted - standing.emptied)
+        missing = missing + (is_unsure & (every.seated(live & standing.restarted - standing.emptied) > 0))
         can_be_read: Lineups = (every.sizes == 0) | (missing < every.quorums)
         return has_quorum & can_be_read
 

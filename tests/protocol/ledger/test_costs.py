@@ -95,7 +95,7 @@ def test_a_home_with_a_steady_stream_syncs_its_ledger_once_in_five_minutes():
 
 
 @pytest.mark.slow
-def test_a_hub_with_528_neighbours_keeps_its_streams_on_five_and_recovers_them_from_an_empty_disk():
+def test_a_hub_with_528_neighbours_keeps_its_streams_on_seven_and_recovers_them_from_an_empty_disk():
     names = [f"roof{n:03}" for n in range(528)]
     links = [link(("h", name), channel=1 + n % 12) for n, name in enumerate(names)]
     simulation = Simulation(mesh(links, Crash(10, "h"), Restart(11, "h", "empty"), control=Control(2, 1)))
@@ -103,7 +103,7 @@ def test_a_hub_with_528_neighbours_keeps_its_streams_on_five_and_recovers_them_f
     assert ask(simulation, "h", tiny("s", names[0])).result is Result.OK
     assert listing(simulation, 20) == {"s": None}
     sizes = Counter(sum(key.startswith("copy/h/") for key in simulation.hosts[name].disk.saved) for name in names)
-    assert sum(count for size, count in sizes.items() if size > 2) == 5
+    assert sum(count for size, count in sizes.items() if size > 2) == 7
 
 
 @pytest.mark.parametrize("number", [None, NEW_NUMBER], ids=["plain", "numbered"])
