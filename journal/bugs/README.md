@@ -435,6 +435,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A returning sender stopped another program's stream](a-returning-sender-stopped-a-namesake.md)
 - [A routed household was reported as having no route](a-routed-household-had-no-route.md)
 - [A firewall that was saved beside airfare did not load](a-saved-firewall-did-not-load.md)
+- [An operator's stop left no trace after the sender's own](a-second-stop-left-no-trace.md)
 - [A sender's pause deepened a throttle's cut](a-senders-pause-deepened-a-throttles-cut.md)
 - [A sender hung or fell silent in states that nobody had planned](a-senders-unplanned-states.md)
 - [A neighbour's pause, or an outage, was learned as a queue](a-silence-was-learned-as-a-queue.md)

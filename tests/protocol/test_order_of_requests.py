@@ -690,3 +690,14 @@ def test_a_start_that_has_waited_for_long_is_not_refused_for_the_stop_of_another
     assert ask(simulation, "a", Stop("s")).result is Result.OK
     wait(simulation, 680)
     assert ask(simulation, "a", Start(replace(NEWS, name="other"), waited_s=700)).result is Result.OK
+
+
+@across_faults
+def test_an_operators_stop_shows_although_the_streams_own_asker_has_stopped_it_first(fault):
+    simulation = running()
+    ask(simulation, "a", Start(NEWS, asker=1))
+    assert ask(simulation, "a", Stop("s", asker=1)).grant.by_asker is True
+    assert not ask(simulation, "a", Stop("s")).grant.by_asker
+    suffer(simulation, fault)
+    for request in Show("s"), Stop("s", asker=1):
+        assert not ask(simulation, "a", request).grant.by_asker
