@@ -34,4 +34,6 @@ The air was full at the restart, so the home withdrew the stream, and even its r
 
 The 21 s wait came back with that last rule. The recovered stream had queued as if it had never waited, and took the turn of a start that was already being saved. It now queues like any start, on one path, and keeps no seats.
 
-**What is left.** A repeat with no number, as from `curl`, is never refused. Matching it by `asked_at`, address and `waited_s` was judged on paper: a program that restarts and sends the same body passes all three. It is an expected failure.
+A repeat with no number, as from `curl`, was at first never refused. In chaos seed 1067 it then had no answer for 113 s. It now counts as the same request if it has the same asker, address and `asked_at`, and says that it has waited since then.
+
+**What is left.** A repeat with neither gets 503 while there is no room, which is an expected failure. A sender that sends the same body again within a second of its own `ok` could have its own stream refused, but only if every disk has also lost the rank that went out with that `ok`.

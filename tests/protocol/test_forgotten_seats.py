@@ -3,6 +3,7 @@
 import pytest
 
 from airfare.model.stream import Start, State, Stream
+from airfare.protocol.ports import Answer
 from airfare_lab.audit import check
 from airfare_lab.scenario import Crash, Hearing, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
@@ -78,7 +79,7 @@ def test_a_restart_that_is_long_past_keeps_no_start_waiting_at_a_relay_that_only
 @pytest.mark.parametrize("home_is_back_at", [35, 61])
 @pytest.mark.parametrize("ends", ["aA", "bB"], ids=["beside its link", "on its link"])
 def test_a_recovered_start_whose_sender_has_gone_does_not_evict_a_stream_whose_guard_was_away(ends, home_is_back_at):
-    """Nobody follows it. Its air has gone to another stream, so it waits until it is abandoned."""
+    """It never had its `ok`. Its air has gone to another stream, so it waits until it is abandoned."""
     links = [
         link("aA", 0.9),
         link("bB", 0.9),
@@ -93,9 +94,12 @@ def test_a_recovered_start_whose_sender_has_gone_does_not_evict_a_stream_whose_g
     simulation = Simulation(scenario)
     simulation.run_until(5)
     simulation.hosts["h"].ask(Start(Stream("gone", ends[1], SIZES["small"], 0.0, priority=5)), lambda reply: None)
-    while not simulation.relay("h").sessions():
-        wait(simulation, 0.01)
-    simulation.add(Crash(simulation.now + 0.001, "h"), Restart(home_is_back_at, "h"))
+
+    def crash_before_the_ok(host, output):
+        if isinstance(output, Answer) and host.name == "h":
+            simulation.add(Crash(simulation.now, "h"), Restart(home_is_back_at, "h"))
+
+    simulation.watch(crash_before_the_ok)
     states = [rate.state for rate in rates(simulation.finish(), "admitted")]
     assert states == [State.ACTIVE, State.STALLED, State.ACTIVE]
 

@@ -30,15 +30,15 @@ def test_the_highest_of_a_senders_own_numbers_wins(fault):
 
 
 @across_faults
-@pytest.mark.parametrize("askers", [(7, None), (None, 7)])
-def test_a_stopped_stream_says_whether_its_asker_stopped_it_first_and_how_long_ago(fault, askers):
+@pytest.mark.parametrize("askers", [(7, 7), (7, None), (None, 7)])
+def test_a_stopped_stream_says_whether_only_its_asker_stopped_it_and_how_long_ago(fault, askers):
     insist(simulation := running(), Start(NEWS, asker=7))
     for asker in askers:
         insist(simulation, Stop("s", asker=asker))
     suffer(simulation, fault)
     wait(simulation, 20)
     relay = simulation.relay("a")
-    assert bool(relay.session("s").grant.by_asker) == (askers[0] == 7)
+    assert bool(relay.session("s").grant.by_asker) == (None not in askers)
     assert 20 < relay.ended_s(simulation.hosts["a"].clock, "s") < 27
 
 

@@ -231,7 +231,7 @@ def test_a_start_is_not_refused_for_the_air_of_its_own_abandoned_path(back_s):
 
 def test_a_start_that_was_saved_before_a_crash_does_not_run_in_air_that_has_faded():
     links = [link("ab", ((0, 10), (9, 0.8))), link("aw", channel=2)]
-    simulation = Simulation(mesh(links, start(1, "ab", "old"), start(5, "ab", priority=1)), hazards=NUMBERED)
+    simulation = Simulation(mesh(links, start(1, "ab", "old"), start(5, "ab", priority=1)))
     simulation.hosts["a"].log_prices()  # as for any relay that the scenario crashes
 
     def crash_before_the_ok(host, output):
@@ -277,9 +277,10 @@ def crash_before_the_ok(simulation):
     return watcher
 
 
+@pytest.mark.parametrize("is_numbered", [False, True])
 @pytest.mark.parametrize("back_at", [25, 35])
-def test_a_start_that_was_saved_before_a_crash_evicts_nobody_if_its_sender_has_had_no_answer(back_at):
-    simulation = saved_but_not_answered(back_at, is_numbered=True)
+def test_a_start_that_was_saved_before_a_crash_evicts_nobody_if_its_sender_has_had_no_answer(back_at, is_numbered):
+    simulation = saved_but_not_answered(back_at, is_numbered=is_numbered)
     lines = simulation.finish()
     assert check(simulation.scenario, lines) == {}
     assert [reply.result for reply in replies(lines)] == ["ok", "refused"]
@@ -287,15 +288,10 @@ def test_a_start_that_was_saved_before_a_crash_evicts_nobody_if_its_sender_has_h
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/an-ok-with-no-room-after-a-crash.md")
-def test_an_interrupted_start_with_no_room_is_refused_although_it_has_no_number():
-    assert [reply.result for reply in replies(saved_but_not_answered(25).finish())] == ["ok", "refused"]
-
-
-def test_an_interrupted_start_with_no_number_and_no_room_gets_no_ok_and_evicts_nobody():
-    simulation = saved_but_not_answered(25, duration_s=60)
-    lines = simulation.finish()
-    assert check(simulation.scenario, lines).keys() <= {"answer"}
-    assert (len(replies(lines)), states(lines, "other")) == (1, [State.ACTIVE])
+def test_an_interrupted_start_with_no_room_is_refused_although_it_gives_neither_its_number_nor_its_wait():
+    simulation, request = with_its_sender_away()
+    simulation.run_until(25.1)
+    assert ask(simulation, "a", request).result is Result.REFUSED
 
 
 def ask_with_numbers(simulation, request):
@@ -335,7 +331,7 @@ def test_an_interrupted_start_that_has_been_listed_is_not_refused():
 def test_a_start_whose_ok_may_have_arrived_is_not_withdrawn_for_another_request(repeat):
     simulation, request = with_its_sender_away(Stop(40, "other"), is_numbered=True)
     simulation.run_until(25.1)
-    request = replace(request, waited_s=30)
+    request = replace(request, waited_s=30 if "asker" in repeat else 20)
     if repeat == "a late copy":
         assert [ask(simulation, "a", request).result for _ in range(2)] == [Result.NUMBERED] * 2
     else:
