@@ -69,3 +69,14 @@ def test_an_upload_takes_spare_airtime_from_a_download_only_if_it_may_want_it(to
     ask(simulation, "b", Start(Stream("upload", "a", ((TOKEN_KBPS, 1.0), (top_kbps, 50.0)), 0, match=match)))
     wait(simulation, 8)
     assert costs["ab"][0].spare == pytest.approx(part * (0.95 - (4000 + top_kbps) / 40_000), abs=0.03)
+
+
+def test_a_film_that_sends_less_than_its_grant_leaves_most_spare_airtime_to_another_homes_download():
+    simulation, costs = watched(link("ab", 40), link("bc", 40))
+    start(simulation, "ab", Borrowing.LAST)
+    start(simulation, "cb")
+    for sated, part in ({"cb"}, 8 / 9), ((), 1 / 2):
+        simulation.hosts["c"].relay._roles.home.accounts.note_sated(sated)
+        wait(simulation, 4)
+        assert costs["ab"][0].spare == pytest.approx(part * 0.75, abs=0.03)
+        assert costs["cb"][0].spare > 0 and costs["ab"][0].spare + costs["cb"][0].spare <= 0.75

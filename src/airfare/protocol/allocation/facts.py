@@ -51,6 +51,7 @@ class PathFacts:
     sending: int = 0  # the layers that its sender was last known to send
     want: int = 0  # its sender's choice, from the path's price, its own curve and its cap
     top: int = MAX_LAYERS  # the most that its cap allows
+    is_sated: bool = False  # it borrows, but has lately sent less than its grant
     allowed_elsewhere: int = MAX_LAYERS  # the least `Ruling.allowed` of its other zones, and its guards' own cuts
     obstacle_elsewhere: Obstacle = Obstacle.NONE  # the worst, breaks anywhere on the path included
     rent: float = 0  # the sum of its other zones' prices, in utility per Mbps

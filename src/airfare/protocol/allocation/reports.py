@@ -14,12 +14,13 @@ from airfare.protocol.constants import MAX_GROUP_BYTES, MAX_LOAD
 from airfare.protocol.encoding import LINK_BYTES
 from airfare.protocol.wire import GroupAir, to_log_scale
 
+SATED_WEIGHT, HUNGRY_WEIGHT = 1, 8  # A sated player still needs a loan, to see that a better picture would fit.
 NO_LOAD = LinkLoad((), 0, 0, 0)
 
 
 class Lending(NamedTuple):
     name: int  # the same at every steward
-    borrowers: Counter[str]  # the number at each home that may want more
+    borrowers: Counter[str]  # the sum of their weights at each home
     reserved: dict[str, float]  # the airtime of each home's borrowers
     shared: int  # the percentage of the airtime that other streams do not reserve
 
@@ -58,7 +59,7 @@ class Reports:
         return Cause(why, link.guard, link.receiver, self._status(group), learned)
 
     def spare_air(self, path: Path) -> tuple[GroupAir, ...]:
-        """Homes share a group's spare airtime in proportion to their numbers of borrowing streams."""
+        """Homes share a group's spare airtime in proportion to their borrowers' weights."""
         shares, home, airs = path.route.shares, path.facts.terms.home, []
         for group in sorted(filter(shares.get, shares), key=lambda group: -group.load.kept)[:MAX_LENDING_GROUPS]:
             name, borrowers, reserved, shared = self._lending(group)
@@ -86,10 +87,13 @@ def _lending(group: Group) -> Lending:
     for path in borrowers:
         reserved[path.facts.terms.home] += path.curve.kbps[path.kept] * path.route.shares[group]
     eager = [path for path in borrowers if not is_a_modest_upload(path)]
+    weights: Counter[str] = Counter()
+    for path in eager or borrowers:
+        weights[path.facts.terms.home] += SATED_WEIGHT if path.facts.is_sated else HUNGRY_WEIGHT
     is_alone = not group.links[0].facts.has_rivals  # The first hop of the same link may be a group by itself too.
     return Lending(
         crc32(b"".join([link.facts.id.to_bytes(LINK_BYTES) for link in group.links]), is_alone),
-        Counter(path.facts.terms.home for path in eager or borrowers),
+        weights,
         reserved,
         _percent(1 - group.load.kept + sum(reserved.values()) + 1e-9, SHARED_STEP),
     )

@@ -143,10 +143,12 @@ class HeadEnd:
         if now < self._source.slowed_by:
             self._wake.by(self._source.slowed_by)
 
-    def send_ask(self, standing: Standing, sending: bool = False, explain: bool = False) -> None:
+    def send_ask(
+        self, standing: Standing, sending: bool = False, explain: bool = False, is_sated: bool = False
+    ) -> None:
         """Tells the path what `confirm` has decided."""
         version = self.offer.version if self.offer else 0
-        wish = Wish(standing, self._want, self._source.promise, sending, explain, self._top)
+        wish = Wish(standing, self._want, self._source.promise, sending, explain, self._top, is_sated)
         obstacle = Obstacle.BROKEN if self._has_only_lost_its_lease else Obstacle.NONE
         ask = Ask(0, 0, version, self._source.promise, wish, obstacle=obstacle)
         if ask != self._flow.ask:

@@ -73,6 +73,7 @@ class Wish(Value, frozen=True):
     sending: bool = False  # its sender is on this path, and is not about to leave it
     explain: bool = False  # the home wants to know which group limits the stream
     top: Layers = MAX_LAYERS  # the most that its cap allows
+    is_sated: bool = False  # it borrows, but has lately sent less than its grant
 
 
 class Ask(Value, frozen=True, omit_defaults=True, tag=ASK):

@@ -271,7 +271,7 @@ class Books:
         path.held = _held(record)
         path.standing = _cut_off(lead.standing) if chief.is_spent else lead.standing
         path.sending, path.want = min(lead.layers, path.held), min(lead.want, top)
-        path.top = lead.top
+        path.top, path.is_sated = lead.top, lead.is_sated
         chief.has_promised |= lead.promise > 0
         if not (path.takes_rulings or lead.standing or lead.obstacle):  # Its home has probably admitted it since.
             path.sending = max(path.sending, min(path.held, int(chief.has_promised)))

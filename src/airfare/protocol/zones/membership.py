@@ -215,7 +215,8 @@ class Membership:
         allowed, rent, obstacle, tolls = flow.elsewhere(self.zone.id)
         if claimed.lead and _is_unconstrained(stamp.permit) and (rent == FREE) == (claimed.lead.rent == FREE):
             rent = claimed.lead.rent  # A zone with room has no use for other zones' prices.
-        return Lead(*contact, *sender, allowed, rent, obstacle, tolls, flow.opened.delay_ms, wish.explain, wish.top)
+        wishes = wish.explain, wish.top, wish.is_sated
+        return Lead(*contact, *sender, allowed, rent, obstacle, tolls, flow.opened.delay_ms, *wishes)
 
     # Mail from the steward
 

@@ -200,7 +200,7 @@ class Claim(Value, frozen=True, omit_defaults=True, tag=CLAIM):
         return CLAIM, 0, self.slot
 
 
-class Lead(Value, frozen=True, tag=LEAD):
+class Lead(Value, frozen=True, omit_defaults=True, tag=LEAD):
     """Asks for a `Permit`. The flow's contact sends it, in the slot of its own claim."""
 
     slot: Count
@@ -218,6 +218,7 @@ class Lead(Value, frozen=True, tag=LEAD):
     delay_ms: Milliseconds  # from the contact to the home
     explain: bool
     top: Layers
+    is_sated: bool = False
 
     @property
     def key(self) -> Key:
