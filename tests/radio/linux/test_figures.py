@@ -3,13 +3,14 @@
 import asyncio
 from ipaddress import ip_address
 
+import pytest
 from msgspec.structs import replace
 
 from airfare.radio.discovery import Discovery, Self
 from airfare.radio.frames import FrameKind
 from airfare.radio.linux.datapath.receivers import Received
 from airfare.radio.linux.fences import Fences
-from airfare.radio.linux.interface import Interface
+from airfare.radio.linux.interface import Interface, PlainRouter
 from airfare.radio.linux.kernel import Device, KernelRoute
 from airfare.radio.linux.shaping.carried import Carried
 from airfare.radio.settings import InterfaceSettings
@@ -86,3 +87,20 @@ def test_a_link_has_its_figure_once_a_reload_has_turned_learning_off(tmp_path):
         interface.look_around(NOW, {})
         kbps.append(interface.links()["farm"].kbps)
     assert kbps[0] < kbps[1] == 10_000
+
+
+def test_a_tail_through_a_stopped_relays_router_has_that_relays_figure_and_waits_for_it(tmp_path):
+    interface = sector(tmp_path, "farm 3\n50", "farm")
+    interface.look_around(100, {})
+    interface.note_plain_routers({"tail": PlainRouter("via farm", KernelRoute(1, ADDRESSES["farm"]))})
+    assert interface.awaits_figure("tail") and not interface.neighbours
+    asyncio.run(interface.measure(100))
+    assert interface.first_hop("tail", is_shaped=False).kbps == 3000 and not interface.awaits_figure("tail")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its memory says which router had that name")
+def test_a_tail_has_the_figure_of_a_relay_that_stopped_before_this_one_started(tmp_path):
+    interface = sector(tmp_path, "farm 3")
+    interface.note_plain_routers({"tail": PlainRouter("via farm", KernelRoute(1, ADDRESSES["farm"]))})
+    asyncio.run(interface.measure(100))
+    assert interface.first_hop("tail", is_shaped=False).kbps == 3000

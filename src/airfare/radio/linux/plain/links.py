@@ -71,6 +71,7 @@ class PlainLinks:
         self.uses: Mapping[str, LinkUse] = {}
         self._gaps, self._pinger, self._interceptor = gaps, Pinger(), Interceptor()
         self._exits: dict[str, Interface] = {}  # of the links in the last survey
+        self._measured: set[str] = set()  # those of them whose first hops had their figures, if they have any
         self._interfaces, self._kernel, self._on_news = interfaces, kernel, on_news
         self._scout = Scout(kernel, self._pinger, gaps.greetings, prefixes)
         self._scout.passes_relays, self._scout.on_passed_relay = self._has_a_stated_figure, self._greet_if_new
@@ -122,7 +123,7 @@ class PlainLinks:
             link.way, link.asked_at, link.is_tail = way, now, target.link != self._far_relay(target)
             if target.link != before:
                 link.welcome(str(to))
-            if target.link in self._exits and not link.is_stale:
+            if target.link in self._measured and not link.is_stale:
                 return target.link
         return DeadEnd.LOOKING if target.link or now < target.unsure_since + UNSURE_S else DeadEnd.NO_RELAY
 
@@ -138,7 +139,7 @@ class PlainLinks:
             own = {name: way for name, way in ways.items() if way.interface == interface.index}
             interface.note_plain_routers({name: PlainRouter(self._router_name(way), way) for name, way in own.items()})
             interface.far_relays = {name: relay.says for name, (relay, its) in far.items() if its is interface}
-        links = {}
+        links, self._measured = {}, {name for name, each in self._exits.items() if not each.awaits_figure(name)}
         for name, interface in self._exits.items():
             link = interface.first_hop(name, is_shaped=self._shapes)
             if name not in far and (router := self._scout.routers.get(ways[name])) and router.is_silent(now):
