@@ -231,7 +231,6 @@ def test_an_upload_ceiling_holds_toward_a_listed_household_that_has_no_ceiling(r
     roofs.play("a", lambda _: download(roofs, mill, *farm).settles_at(4000))
 
 
-@pytest.mark.xfail(strict=True, reason="each interface has a class with the whole ceiling")
 def test_one_ceiling_covers_two_prefixes_that_leave_by_two_interfaces(roofs):
     ends = []
     for name, subnet in ("b", "10.64.7.0/24"), ("c", "10.64.8.0/24"):

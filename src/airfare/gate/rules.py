@@ -23,11 +23,11 @@ from airfare.model.marks import VOICE_MARK
 from airfare.radio.linux.datapath.programs import braced
 from airfare.radio.linux.datapath.ruleset import MESH, Chain, NamedSet, Ruleset, first_bytes
 from airfare.radio.linux.kernel import Network
+from airfare.radio.linux.shaping.ceilings import SMALL_BYTES
 from airfare.radio.linux.shaping.classes import HOUSEHOLDS, SMALL, class_id, class_span
 from airfare.radio.linux.shaping.rules import HEADERS, HOOK_PRIORITY, either_header, masked
 from airfare.radio.linux.shaping.tickets import PRIVATE, TICKETS, give_ticket, ticket_id, ticket_span
 
-SMALL_BYTES = 300  # voice, DNS and acknowledgements
 SMALL_KBYTES_PER_S = 32  # for each household: room for two calls, and no way round its grant
 VOICE_PER_S, ALL_VOICE_PER_S = 120, 1000  # packets, for a household and in all, since each takes a turn on the air
 QUIC_PORT = 443  # its small packets are acknowledgements

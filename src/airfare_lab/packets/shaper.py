@@ -16,8 +16,9 @@ from itertools import count
 
 from msgspec import Struct
 
-from airfare.gate.rules import QUIC_PORT, SMALL_BYTES
+from airfare.gate.rules import QUIC_PORT
 from airfare.model.marks import VOICE_MARK
+from airfare.radio.linux.shaping.ceilings import SMALL_BYTES
 from airfare_lab.packets.mesh import Mesh
 from airfare_lab.packets.script import Script, Sharing
 

@@ -19,13 +19,12 @@ from airfare.model.households import ListedHousehold, first_address, shape_of
 from airfare.radio.linux.datapath.elements import Element
 from airfare.radio.linux.datapath.ruleset import Chain, NamedSet, Ruleset, first_bytes
 from airfare.radio.linux.datapath.tracked import Tracked
+from airfare.radio.linux.shaping.ceilings import BURST_BYTES, SIDES, Ceilings
 from airfare.radio.linux.shaping.classes import PLANS, Classes, class_id, class_span
 from airfare.radio.linux.shaping.lanes import LISTED, NOTING_RESTS, REST_MS, fleeting_set
 from airfare.radio.linux.shaping.rules import masked
 from airfare.radio.linux.shaping.tickets import TICKETS, ticket_id
 
-SIDES = "daddr", "saddr"  # for downloads and uploads. Between two households, the receiver's ceiling comes first.
-BURST_BYTES = 500_000
 LEAST_BURSTING_KBPS = BURST_BYTES * 8 / REST_MS
 NEWCOMERS_S = 0.25  # between readings of the households that need a class
 NEWCOMER_MS = 400  # for which the kernel lists each. It takes up room until it has been collected.
@@ -46,6 +45,7 @@ class _Known:
 class Plans:
     def __init__(self) -> None:
         self._known: dict[tuple[str, ...], _Known] = {}  # by prefixes
+        self._ceilings = Ceilings()
         self._by_ticket: dict[int, _Known] = {}
         self._free_tickets, self._numbers = iter(TICKETS[1:]), cycle(PLANS)
         self._counts: Counter[Classes] = Counter()  # of our classes on each interface
@@ -101,7 +101,7 @@ class Plans:
         ruleset.sets["unlimited"] = NamedSet("type classid;", self._unlimited)
         ruleset = ruleset | self._side_rules("daddr", uploads) | self._side_rules("saddr", [])
         chains = {LISTED: Chain(lookups), "planned": Chain([f"meta priority {class_span(PLANS)} accept"])}
-        return ruleset | Ruleset(chains, {"bursts": fleeting_set("type classid", REST_MS)})
+        return ruleset | self._ceilings.rules() | Ruleset(chains, {"bursts": fleeting_set("type classid", REST_MS)})
 
     def _side_rules(self, side: str, first: list[str]) -> Ruleset:
         is_within_burst = f"add @bursts {{ meta priority {first_bytes(BURST_BYTES)} }}"
@@ -129,6 +129,7 @@ class Plans:
     def _revise(self, known: _Known, household: ListedHousehold) -> None:
         known.household, ticket = household, ticket_id(known.ticket)
         self._forget_ceilings(known)
+        self._ceilings.put(household, known.ticket)
         if not household.ceiling_kbps:
             self._unlimited[ticket] = ""
         for prefix in household.prefixes if household.upload_ceiling_kbps else ():
@@ -161,6 +162,7 @@ class Plans:
 
     def _forget(self, known: _Known) -> None:
         self._forget_ceilings(known)
+        self._ceilings.remove(known.household)
         del self._by_ticket[known.ticket]
         for prefix in known.household.prefixes:
             del self._tickets[shape_of(prefix)][first_address(prefix)]
