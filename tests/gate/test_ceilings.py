@@ -4,13 +4,37 @@ import time
 
 import pytest
 
+from tests.gate.test_listing import HEAD
 from tests.gate.test_plans import list_households
 from tests.radio.linux.roofs import udp_socket, wait
 
 pytestmark = pytest.mark.realtime
 
 FILE = "name,prefixes,ceiling,weight,upload ceiling\nRoof,10.64.7.0/24,0.1,,0.1\nFarm,10.64.8.0/24,1000,,\n"
-SENT = 2000
+SENT, PACKET_BYTES = 2000, 1400
+
+
+def flood(roofs, host, *addresses, rounds=1):
+    """Returns how many packets pass the gateway's rules, and in how many seconds."""
+    roofs.start()
+    gateway = roofs["a"].namespace
+    wait(lambda: "listed4" in gateway.run("nft list ruleset"), "the rules")
+    counting = "type filter hook postrouting priority 500; udp dport 9 meta mark 0 counter"
+    gateway.feed("nft -f -", [f"table ip own {{ chain c {{ {counting}; }}; }}"])
+    began = time.monotonic()
+    with udp_socket(host, addresses[0]) as out:
+        out.setblocking(True)
+        for _ in range(rounds):
+            for to in addresses * SENT:
+                out.sendto(bytes(PACKET_BYTES - 28), (to, 9))
+            seconds = time.monotonic() - began
+            time.sleep(0.4)
+    return int(gateway.run("nft list table ip own").split("counter packets ")[1].split()[0]), seconds
+
+
+def most_packets(kbps, seconds):
+    """A full bucket has the burst after a rest, and 1.5 s of the ceiling."""
+    return (500_000 + 1.07 * kbps * 125 * (seconds + 1.5)) / PACKET_BYTES
 
 
 @pytest.mark.parametrize(
@@ -25,18 +49,17 @@ SENT = 2000
 def test_a_flood_passes_the_rules_only_up_to_its_households_ceiling(roofs, source, to, is_held):
     roofs.wire("a", "b"), roofs.route("ab", "10.64.8.0/24")
     subnets = {"internet": "198.51.100.0/24", "roof": "10.64.7.0/24", "next door": "10.64.9.0/24"}
-    hosts, gateway = {name: roofs.household("a", subnet)[0] for name, subnet in subnets.items()}, roofs["a"].namespace
+    hosts = {name: roofs.household("a", subnet)[0] for name, subnet in subnets.items()}
     list_households(roofs["a"], FILE)
-    roofs.start()
-    wait(lambda: "buckets" in gateway.run("nft list ruleset"), "the rules")
-    counting = "type filter hook postrouting priority 500; udp dport 9 meta mark 0 counter"
-    gateway.feed("nft -f -", [f"table ip own {{ chain c {{ {counting}; }}; }}"])
-    began = time.monotonic()
-    with udp_socket(hosts[source], to) as out:
-        out.setblocking(True)
-        for _ in range(SENT):
-            out.sendto(bytes(1372), (to, 9))
-    passed = int(gateway.run("nft list table ip own").split("counter packets ")[1].split()[0])
-    most = 400 + 10 * (time.monotonic() - began)
-    assert 300 < passed < most if is_held else passed > 0.9 * SENT
-    roofs.namespace().feed("nft -f -", [gateway.run("nft list ruleset")])
+    passed, seconds = flood(roofs, hosts[source], to)
+    assert 300 < passed < most_packets(100, seconds) if is_held else passed > 0.9 * SENT
+    roofs.namespace().feed("nft -f -", [roofs["a"].namespace.run("nft list ruleset")])
+
+
+def test_one_ceiling_covers_two_prefixes_that_leave_by_two_interfaces(roofs):
+    for name, subnet in ("b", "10.64.7.0/24"), ("c", "10.64.8.0/24"):
+        roofs.wire("a", name), roofs.route("a" + name, subnet)
+    list_households(roofs["a"], HEAD + "Mill,10.64.7.0/24 10.64.8.0/24,5,\n")
+    internet, _ = roofs.household("a", "198.51.100.0/24")
+    passed, seconds = flood(roofs, internet, "10.64.7.2", "10.64.8.2", rounds=16)
+    assert 1000 < passed < most_packets(5000, seconds)

@@ -229,14 +229,3 @@ def test_an_upload_ceiling_holds_toward_a_listed_household_that_has_no_ceiling(r
     list_households(roofs["b"], "name,prefixes,ceiling,weight,upload ceiling\nM,10.64.7.0/24,,,4\nF,10.64.8.0/24,,,\n")
     roofs.start()
     roofs.play("a", lambda _: download(roofs, mill, *farm).settles_at(4000))
-
-
-def test_one_ceiling_covers_two_prefixes_that_leave_by_two_interfaces(roofs):
-    ends = []
-    for name, subnet in ("b", "10.64.7.0/24"), ("c", "10.64.8.0/24"):
-        roofs.wire("a", name), roofs.route("a" + name, subnet), roofs.route(name + "a")
-        ends.append(roofs.household(name, subnet))
-    list_households(roofs["a"], HEAD + "Mill,10.64.7.0/24 10.64.8.0/24,5,\n")
-    roofs.start()
-    downloads = [download(roofs, roofs["a"].namespace, *end) for end in ends]
-    assert sum(asyncio.run(rates(roofs, downloads, 0))) < 1.07 * 5000
