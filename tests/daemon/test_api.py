@@ -151,6 +151,15 @@ def test_a_start_with_a_bad_source_names_the_field(home, source, port):
     assert (status, problem["field"]) == (400, "source")
 
 
+@pytest.mark.parametrize(
+    ("sender", "query", "status"), [("10.0.0.1", "", 400), ("10.0.0.1", "?source=10.0.0.1", 200), ("::1", "", 200)]
+)
+def test_a_layered_start_that_a_proxy_brings_from_another_machine_needs_a_source(home, sender, query, status):
+    path, body = f"/v1/streams/proxied{len(query)}", {"to": "c", "ladder": [[500, 50]], "port": 5004}
+    assert home.call("PUT", path + query, body, {"X-Forwarded-For": sender})[0] == status
+    assert status == 400 or home.call("DELETE", path)[0] == 200
+
+
 def test_a_source_that_is_written_as_ipv6_is_the_ipv4_address_of_its_packets(home):
     assert home.start_stream("mapped?source=::ffff:10.0.0.1", port=5004)[0] == 200
     assert home.call("GET", "/v1/streams/mapped")[1]["stream"]["source"] == "10.0.0.1"
