@@ -19,7 +19,7 @@ def flood(roofs, host, *addresses, rounds=1):
     roofs.start()
     gateway = roofs["a"].namespace
     wait(lambda: "listed4" in gateway.run("nft list ruleset"), "the rules")
-    counting = "type filter hook postrouting priority 500; udp dport 9 meta mark 0 counter"
+    counting = "type filter hook postrouting priority 500; udp dport 9 meta mark 0-7 counter"
     gateway.feed("nft -f -", [f"table ip own {{ chain c {{ {counting}; }}; }}"])
     began = time.monotonic()
     with udp_socket(host, addresses[0]) as out:
@@ -63,3 +63,23 @@ def test_one_ceiling_covers_two_prefixes_that_leave_by_two_interfaces(roofs):
     internet, _ = roofs.household("a", "198.51.100.0/24")
     passed, seconds = flood(roofs, internet, "10.64.7.2", "10.64.8.2", rounds=16)
     assert 1000 < passed < most_packets(5000, seconds)
+
+
+MARKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a packet has room for two of the three values")
+
+
+@pytest.mark.parametrize(
+    ("hook", "rule"),
+    [
+        ("forward", "meta priority set 100:10"),
+        ("postrouting", "meta priority set 1:10"),
+        pytest.param("forward", "meta priority set 1:10 meta mark set 7", marks=MARKED),
+    ],
+)
+def test_a_class_that_the_firewall_chooses_lifts_no_ceiling(roofs, hook, rule):
+    roofs.wire("a", "b"), roofs.route("ab", "10.64.7.0/24")
+    list_households(roofs["a"], FILE)
+    own = f"table ip plans {{ chain c {{ type filter hook {hook} priority 0; udp dport 9 {rule} ; }}; }}"
+    roofs["a"].namespace.feed("nft -f -", [own])
+    passed, seconds = flood(roofs, roofs.household("a", "198.51.100.0/24")[0], "10.64.7.2")
+    assert 300 < passed < most_packets(100, seconds)

@@ -17,8 +17,8 @@ from airfare.radio.linux.shaping import lease
 from airfare.radio.linux.shaping.classes import FRESH_LANES, HOUSEHOLDS, PLANS, class_span
 from airfare.radio.linux.shaping.lanes import REST_MS, fleeting_set
 from airfare.radio.linux.shaping.pace import HEADERS
-from airfare.radio.linux.shaping.rules import FROM_HERE, HOOK_PRIORITY, masked
-from airfare.radio.linux.shaping.tickets import PRIVATE
+from airfare.radio.linux.shaping.rules import FROM_HERE, HOOK_PRIORITY, NOT_OUR_CLASS, OPERATORS_CLASSES, masked
+from airfare.radio.linux.shaping.tickets import PRIVATE, ticket_span
 
 SIDES = "daddr", "saddr"  # for downloads and uploads
 BURST_BYTES = 500_000  # that a household may draw above its ceiling, after a rest
@@ -64,11 +64,13 @@ class Ceilings:
         classes = HOUSEHOLDS, range(FRESH_LANES.start, PLANS.stop)
         summing = [
             "meta mark != 0 accept",
+            f"meta nfproto != @{lease.SET} accept",
             f"meta length <= {SMALL_BYTES} accept",
             f"oifname != {MESH} goto to_a_lan",
             *(f"meta priority {class_span(each)} goto both_ceilings" for each in classes),
+            f"meta priority {ticket_span(OPERATORS_CLASSES)} {NOT_OUR_CLASS} goto both_ceilings",
         ]
-        exempt = [f"iifname {MESH}", FROM_HERE, f"meta nfproto != @{lease.SET}"]
+        exempt = [f"iifname {MESH}", FROM_HERE]
         exempt += [f"{header} saddr {braced(prefixes)}" for header, prefixes in PRIVATE.items()]
         chains = {
             "summing": Chain(summing, f"postrouting priority {HOOK_PRIORITY + 5}"),
