@@ -9,8 +9,8 @@ from airfare.client import Sender
 from airfare.model.stream import State
 from airfare.protocol.ports import RouteQuery
 from airfare.radio.linux.kernel import Kernel
-from tests.radio.linux.roofs import PATIENCE_S, PORT, start, stream
-from tests.radio.linux.test_enforcer import V4, V6, applied, bench, session
+from tests.radio.linux.roofs import PATIENCE_S, PORT, start, stream, udp_socket
+from tests.radio.linux.test_enforcer import V4, V6, applied, bench, matched, session
 from tests.radio.linux.traffic import until
 
 __all__ = ["bench"]
@@ -69,4 +69,20 @@ def test_a_stream_counts_as_dropped_only_if_none_of_its_own_packets_passes(bench
             assert enforcer.drops.include(RouteQuery(to, None, ours.stream.packets), kernel) == is_dropped
 
     wall(bench.here, hook, rule, kind)
+    bench.run(story)
+
+
+def test_nat_that_changes_a_streams_source_port_is_no_drop(bench):
+    async def story(enforcer):
+        enforcer.resume([ours := matched("quic", 4000, protocol="udp", source_port=8000)])
+        await applied(enforcer)
+        with udp_socket(bench.here, V4) as out:
+            out.bind(("", 8000))
+            for _ in range(10):
+                out.sendto(bytes(1200), (V4, 9))
+        await enforcer.drops.read(), await enforcer.drops.read()
+        with contextlib.closing(Kernel()) as kernel:
+            assert not enforcer.drops.include(RouteQuery(V4, None, ours.stream.packets), kernel)
+
+    wall(bench.here, "postrouting priority srcnat", "udp sport 8000 masquerade to :80", "nat")
     bench.run(story)

@@ -30,7 +30,7 @@ PASSED_MS = 700  # for which a packet that has passed keeps its stream from bein
 RETRY_S = 30
 LEAST_PACKETS = 3  # in a note
 MAX_NOTES = 1024  # in each set, to bound the work of a reading
-BEFORE, AFTER = -99, 2000  # The chains' priorities. Destination NAT comes before both, so they see the same address.
+BEFORE, AFTER = -99, 90  # The chains' priorities. No NAT runs between them, so both see the same addresses and ports.
 
 _SIDES = "sport", "dport"
 _KINDS = *_SIDES, "entering"  # of sets
