@@ -209,3 +209,27 @@ def test_a_route_that_keeps_changing_on_slow_hops_holds_no_stream_on_its_old_pat
     _, lines = kept_promises(mesh([*old, *new], start(3, "ht"), reroute_s=0, control=Control(300, 0)))
     left = next(rate for rate in rates(lines, "s") if rate.state is not State.ACTIVE or "".join(rate.path) != "hat")
     assert 12 < left.t < 22
+
+
+@pytest.mark.parametrize("hop_ms", [350, 450])
+def test_a_move_beside_a_dead_relay_asks_at_its_rank_in_time_on_very_slow_hops(hop_ms):
+    links = link("hp", cost=9), "pt", "ha", link("at", ((0, 0), (25, 40))), "ax", "xb"
+    scenario = mesh(links, start(1, "ht"), Crash(15, "x"), reroute_s=0, control=Control(hop_ms, 0))
+    _, lines = kept_promises(scenario)
+    assert ["".join(rate.path) for rate in rates(lines, "s")] == ["hpt", "hat"]
+
+
+@pytest.mark.parametrize("hop_ms", [400, 500])
+def test_a_stream_leaves_its_old_path_within_10_s_of_a_change_at_the_far_end_of_very_slow_hops(hop_ms):
+    links = *chain("hbcdefgit"), link("gt", ((0, 0), (20, 40)), channel=2)
+    simulation, _ = kept_promises(mesh(links, start(3, "ht"), reroute_s=5, control=Control(hop_ms, 0), duration_s=50))
+    assert "".join(simulation.grant("s").path) == "hbcdefgt"
+
+
+def test_an_overdue_move_preempts_no_stream_that_fits_beside_either_of_its_paths():
+    shared = link("hp", 10, 9), link("ha", 10), link("hz", 10)
+    beyond = *wires("pt"), link("at", ((0, 0), (13, 100)), channel=2), link("ax", channel=2), link("xb", channel=2)
+    events = start(1, "ht", "film", "film"), start(3, "hz", "news", "news"), Crash(9, "x")
+    _, lines = kept_promises(mesh([*shared, *beyond], *events, ladders=LADDERS, reroute_s=4))
+    assert ["".join(rate.path) for rate in rates(lines, "film")] == ["hpt", "hat"]
+    assert {rate.state for rate in rates(lines, "news")} == {State.ACTIVE}

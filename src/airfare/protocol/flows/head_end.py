@@ -52,6 +52,7 @@ class HeadEnd:
         self._is_closed = False
         self.opened_at = self._now
         self.blocked_at = self._now  # when the latest offer's obstacle was first reported
+        self.moved_at = math.inf  # the earliest time at which the routing daemon may have left the path
         self.refusal: Cause | None = None  # the cause of the latest refusal, even if it has been withdrawn since
         # A home has no hop upstream, so the slots and serials of its own flow are 0.
         self._flow = transit.open(Open(0, 0, terms), Ask(0, 0, 0, 0, Wish(standing)), self._on_report)
@@ -189,6 +190,8 @@ class HeadEnd:
                     self.blocked_at = self._now
                 if report.obstacle is Obstacle.REFUSED:
                     self.refusal = report.cause
+                if report.moved:  # The news may have come from the last link.
+                    self.moved_at = min(self.moved_at, self._now - max(self.hops - 1, 0) * self._peers.hop_s)
                 self.offer = report
             case Route() if report.path != self._route and not self._is_closed:
                 self._release_lease()

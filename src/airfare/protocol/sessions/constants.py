@@ -26,7 +26,7 @@ SUSPENDED_S = 90.0  # a stream that another box has ended stays stalled this lon
 PATH_TRIP_S = 2 * PROMISED_HOPS * HOP_S  # a round trip along the slowest path for which times are promised
 MOVE_S = PATH_TRIP_S + 3 * 2 * HOP_S  # to reserve a new path, with a roll call and a loss, while the old one is in use
 LONGEST_MOVE_S = 2 * MOVE_S  # after this it stalls
-OLD_ROUTE_S = 9.0  # or after this, however slow the hops, since a stream may run on its old route for 10 s
+OLD_ROUTE_S = 9.5  # a stream leaves a path this long after routing has, however slow the hops. The promise is 10 s
 EXPLAIN_S = PATH_TRIP_S + 2 * RETRY_S  # the time allowed for a path to report what limits a stream
 
 # A home that is short of processor time
