@@ -4,7 +4,7 @@ A stream is `squeezed` in if base layers, with its own, overload one of its grou
 streams count, and so do seats. A stalled or preempted stream has a seat for 10 s, unless it is being stopped.
 
 A `refusal` is needless if, from 6 s before the start, its route was whole, and admitted base layers with its own would
-have loaded its groups to 0.90 or less at the worst.
+have loaded its groups to 0.90 or less at the worst. A route of over 8 hops that takes over 1.44 s may be refused.
 """
 
 from collections.abc import Iterator
@@ -21,6 +21,7 @@ from airfare_lab.audit.streams import History
 
 MEMORY_S = 6.0  # how far back "at the worst" looks
 ROOMY = 0.90  # a start that would load its groups to this or less must be admitted
+SLOW_HOPS, SLOWEST_ROUTE_MS = 8, 1440  # a route that exceeds both is promised nothing but a refusal
 SEAT_S = 10.0  # a stream's airtime is kept from new starts for this long after it was last active
 SEAT_KNOWN_S = 3.0  # a seat is kept on the links that were up from this long before then, even if a relay was not
 
@@ -28,11 +29,17 @@ SEAT_KNOWN_S = 3.0  # a seat is kept on the links that were up from this long be
 def refusal(run: Run, bases: BaseLoads) -> Iterator[Breach]:
     for stream in run.streams.values():
         span = stream.opening.sent - MEMORY_S, stream.opening.answered
-        if stream.refused and stream.route.whole.always(*span):
+        if stream.refused and stream.route.whole.always(*span) and not _is_too_slow(run, stream):
             admitted = [rival for rival in bases.rivals(stream, span) if not rival.refused]
             load = bases.at_the_peak(stream, span, admitted, enough=ROOMY)
             if load <= ROOMY:
                 yield Breach(span[1], f"{stream.name} was refused, though base layers load its groups to {load:.3f}")
+
+
+def _is_too_slow(run: Run, stream: History) -> bool:
+    control = run.air.scenario.control
+    hops = max(len(path) - 1 for path, when in stream.route.paths.items() if when.at(stream.opening.sent))
+    return hops > SLOW_HOPS and hops * (control.hop_delay_ms + control.jitter_ms) > SLOWEST_ROUTE_MS
 
 
 class Admissions:

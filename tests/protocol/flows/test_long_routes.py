@@ -4,11 +4,12 @@ from string import ascii_lowercase
 
 import pytest
 
-from airfare.model.stream import MAX_HOPS, Result, State
+from airfare.model.stream import MAX_HOPS, DeadEnd, Result, Start, State, Stream
+from airfare.protocol.flows.head_end import HeadEnd
 from airfare_lab.audit import check
-from airfare_lab.scenario import Control, Crash, Restart
+from airfare_lab.scenario import Control, Crash, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
-from tests.protocol.meshes import chain, kept_promises, link, mesh, rates, replies, start
+from tests.protocol.meshes import LADDERS, ask, chain, kept_promises, link, mesh, rates, replies, start
 
 RELAYS = ascii_lowercase[: MAX_HOPS + 1]
 ENDS = RELAYS[0] + RELAYS[-1]
@@ -39,18 +40,48 @@ def test_sixteen_quick_hops_stall_in_three_seconds_although_relays_die_with_the_
     assert 15 < stalls(Simulation(line(control, *crashes, duration_s=22)).finish())[0] <= 18
 
 
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("control", [Control(100, 0, 0.05), SLOW])
+def test_a_start_on_sixteen_hops_that_news_cannot_cross_in_time_is_refused_as_too_far(control, seed):
+    simulation, lines = kept_promises(line(control, duration_s=10, seed=seed))
+    assert [reply.result for reply in replies(lines)] == [Result.REFUSED]
+    again = ask(simulation, ENDS[0], Start(Stream("again", ENDS[1], LADDERS["news"], 0)))
+    assert (again.result, again.cause.dead_end) == (Result.REFUSED, DeadEnd.TOO_FAR)
+
+
+@pytest.mark.parametrize(("hops", "hop_ms"), [(8, 300), (9, 160), (16, 90)])
+def test_a_start_is_admitted_on_any_eight_hops_and_on_more_that_take_no_longer_than_promised(hops, hop_ms):
+    links, lossy = chain(RELAYS[: hops + 1]), Control(hop_ms, 0, 0.05)
+    for seed in range(4):
+        scenario = mesh(links, start(0, "a" + RELAYS[hops]), control=lossy, max_hops=hops, duration_s=10, seed=seed)
+        assert [reply.result for reply in replies(kept_promises(scenario)[1])] == [Result.OK]
+
+
+def test_a_start_that_pauses_have_delayed_on_sixteen_quick_hops_is_admitted():
+    pauses = Pause(0.6, "h"), Resume(1.2, "h"), Pause(1.3, "n"), Resume(2.2, "n")
+    assert [reply.result for reply in replies(kept_promises(line(QUICK[1], *pauses, duration_s=10))[1])] == [Result.OK]
+
+
+@pytest.fixture
+def admitted_anyway(monkeypatch):
+    """Stands in for a reroute, which can take an admitted stream to a route on which a start would be refused."""
+    monkeypatch.setattr(HeadEnd, "_is_too_slow", lambda *_: False)
+
+
 def fade_and_crash_on_slow_hops(seed):
     return line(SLOW, Crash(50, RELAYS[-1]), last_mbps=((0, 40), (30, 1.5)), duration_s=60, seed=seed)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a route that is too slow for the promises is admitted")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-route-too-slow-for-its-news.md")
 @pytest.mark.parametrize("promise", ["overload", "stale"])
+@pytest.mark.usefixtures("admitted_anyway")
 def test_a_stream_on_sixteen_slow_hops_is_cut_within_2_s_and_stalled_within_3_s(promise):
     scenario = fade_and_crash_on_slow_hops(0)
     assert promise not in check(scenario, Simulation(scenario).finish())
 
 
 @pytest.mark.parametrize("seed", range(3))
+@pytest.mark.usefixtures("admitted_anyway")
 def test_sixteen_slow_hops_carry_a_stream_without_a_stall_and_react_later_only_by_their_delay(seed):
     scenario = fade_and_crash_on_slow_hops(seed)
     lines = Simulation(scenario).finish()
@@ -75,6 +106,7 @@ def test_a_stream_moves_to_a_route_of_sixteen_slow_hops_without_a_stall():
 
 
 @pytest.mark.parametrize("relay", "aip")
+@pytest.mark.usefixtures("admitted_anyway")
 def test_a_stream_on_sixteen_slow_hops_resumes_after_a_restart_later_only_by_their_delay(relay):
     simulation, _ = kept_promises(line(SLOW, Crash(20, relay), Restart(22, relay)))
     assert simulation.grant("s").state is State.ACTIVE

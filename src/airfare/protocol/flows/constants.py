@@ -1,11 +1,13 @@
 """The constants of flows, each with its unit and its reason."""
 
-from airfare.model.stream import MAX_STREAMS
-from airfare.protocol.constants import BEAT_S, HOP_S, SLOW_DOWN_S, STALL_S
+from airfare.model.stream import MAX_STREAMS, PROMISED_HOPS
+from airfare.protocol.constants import BEAT_S, COPY_GAP_S, HOP_S, SLOW_DOWN_S, STALL_S
 
 MAX_FLOWS = MAX_STREAMS  # a relay with this many flows lets no start in
 FLOWS_PER_STREAM = 3  # an admitted stream may need an orphan, the flow that has resumed, and one that it moves to
 LONGEST_DROP_S = STALL_S - 0.2  # a relay thins an active stream to nothing for at most this long
+SLOWEST_ROUTE_S = PROMISED_HOPS * HOP_S  # one way. News of a fade or a break cannot cross a slower route in time
+DELAY_ERROR_S = 3 * COPY_GAP_S  # lost copies of polls can make a route seem this much slower than it is
 
 # Breaks
 UNHEARD_BREAK_S = 2 * HOP_S + SLOW_DOWN_S  # senders have this much longer to stop after a relay's quick restart

@@ -14,7 +14,19 @@ from msgspec import UNSET, UnsetType
 from airfare.model.ladder import MAX_KBPS, MAX_LAYERS
 from airfare.model.stream import MAX_HOPS, Cause, DeadEnd, Why
 from airfare.protocol.constants import HOP_S, MAX_LENDING_GROUPS, REACTION_S, SILENCE_S
-from airfare.protocol.flows.messages import FREE, Ask, Offer, Open, Permit, Route, Tolls, Wish, add_prices, add_tolls
+from airfare.protocol.flows.messages import (
+    FREE,
+    Ask,
+    Offer,
+    Open,
+    Permit,
+    Route,
+    Tolls,
+    Wish,
+    add_prices,
+    add_tolls,
+    milliseconds,
+)
 from airfare.protocol.flows.promise import first_promise, next_promise
 from airfare.protocol.flows.stamps import Stamp, gather_stamps, lead
 from airfare.protocol.transport.peer import Peer
@@ -174,7 +186,9 @@ class Flow:
         gaps = (self.relay, *gaps) if self.crosses_a_gap else gaps
         if old is None or (path, stamps, self.tail, gaps) != (old.path, old.stamps, old.tail, old.gaps):
             name = self.opened.slot, self.opened.serial
-            self.route = Route(*name, next_serial(), path, stamps, self.step_kbps, self.tail, gaps)
+            delay_s = further.delay_ms / 1000 + self.target.trips.measured_delay_s if further and self.target else 0
+            way = self.tail, gaps, milliseconds(delay_s)
+            self.route = Route(*name, next_serial(), path, stamps, self.step_kbps, *way)
 
     def zones_with_no_contact_so_far(self) -> list[int]:
         """Returns those of our zones whose contacts are further on, or all of them if the route is not whole."""

@@ -5,11 +5,11 @@ The name is that of RSVP-TE. A head-end lasts until its session closes it.
 
 import math
 
-from airfare.model.stream import QUIET_S, Cause, Why
+from airfare.model.stream import PROMISED_HOPS, QUIET_S, Cause, DeadEnd, Why
 from airfare.protocol.allocation.policy import Policy
 from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import ORPHAN_S, SLOW_DOWN_S
-from airfare.protocol.flows.constants import BREAK_CLEARS_S, BREAK_STANDS_S, MAX_FLOWS
+from airfare.protocol.flows.constants import BREAK_CLEARS_S, BREAK_STANDS_S, DELAY_ERROR_S, MAX_FLOWS, SLOWEST_ROUTE_S
 from airfare.protocol.flows.evidence import Lease
 from airfare.protocol.flows.flow import Block
 from airfare.protocol.flows.messages import FREE, Ask, Offer, Open, Route, Wish
@@ -54,6 +54,7 @@ class HeadEnd:
         self.blocked_at = self._now  # when the latest offer's obstacle was first reported
         self.moved_at = math.inf  # the earliest time at which the routing daemon may have left the path
         self.refusal: Cause | None = None  # the cause of the latest refusal, even if it has been withdrawn since
+        self.too_slow: Cause | None = None  # why no start may take this route, whatever room it has
         # A home has no hop upstream, so the slots and serials of its own flow are 0.
         self._flow = transit.open(Open(0, 0, terms), Ask(0, 0, 0, 0, Wish(standing)), self._on_report)
 
@@ -178,6 +179,14 @@ class HeadEnd:
         is_reported = self.offer is not None and self.offer.obstacle is Obstacle.BROKEN
         return self._lease is not None and self._lease.has_ended and not is_reported
 
+    def _is_too_slow(self, route: Route) -> bool:
+        """Whether a route that has just been found is so long that news cannot cross it in time.
+
+        Its hops' measurements may be old, and our own round trip may have met a loss or a pause. So both must say so.
+        """
+        one_way_s = min(route.delay_ms / 1000, (self._now - self.opened_at) / 2)
+        return len(route.path) - 1 > PROMISED_HOPS and one_way_s > SLOWEST_ROUTE_S + DELAY_ERROR_S
+
     def _release_lease(self) -> None:
         if self._lease:
             self._transit.pulses.release_lease(self._route[1:], self)
@@ -196,6 +205,8 @@ class HeadEnd:
             case Route() if report.path != self._route and not self._is_closed:
                 self._release_lease()
                 self._route = report.path
+                if self._is_too_slow(report):
+                    self.too_slow = Cause(Why.UNREACHABLE, report.path[-1], dead_end=DeadEnd.TOO_FAR)
                 if onward := report.path[1:]:
                     self._lease = self._transit.pulses.hold_lease(onward, self, self._wake)
         if urgency >= Urgency.URGENT:

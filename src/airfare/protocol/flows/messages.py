@@ -105,6 +105,7 @@ class Route(Value, frozen=True, omit_defaults=True, tag=ROUTE):
     step_kbps: Count  # the least that a hop's `Leeway` has allowed, or `MAX_KBPS` if no hop has fences
     tail: Name | None = None  # by which it goes on from the last relay
     gaps: Path = ()  # the relays whose links cross routers that run no relay
+    delay_ms: Milliseconds = 0  # from here to the last relay, as far as its hops have been measured
 
     @property
     def key(self) -> Key:
