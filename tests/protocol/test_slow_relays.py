@@ -22,9 +22,9 @@ LATE_ANSWERS = {"answer"}
 TINY = ((10, 50.0), (20, 60.0))
 
 
-def crowded_villages(event_s, until_s):
+def crowded_villages(event_s, until_s, seed=1):
     """Sixty relays, and sixty starts within seconds. A server takes about 0.16 ms for an event."""
-    scenario = generate("thousand", seed=1, relays=60, streams=60, duration_s=30, channels=8)
+    scenario = generate("thousand", seed=seed, relays=60, streams=60, duration_s=30, channels=8)
     slow = tuple(SlowProcessor(site.id, begin=0, end=until_s, event_s=event_s) for site in scenario.relays)
     return Simulation(scenario, Hazards(processors=slow))
 
@@ -196,8 +196,9 @@ def test_relays_that_take_the_longest_turns_report_a_break_within_the_usual_time
 
 
 @pytest.mark.slow
-def test_relays_that_take_8_ms_for_every_event_are_late_and_not_wrong():
-    simulation = crowded_villages(0.008, until_s=20)
+@pytest.mark.parametrize("seed", [1, 6])
+def test_relays_that_take_8_ms_for_every_event_are_late_and_not_wrong(seed):
+    simulation = crowded_villages(0.008, until_s=20, seed=seed)
     assert check(simulation.scenario, simulation.finish()).keys() <= {"answer"}
 
 

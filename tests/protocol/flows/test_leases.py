@@ -64,10 +64,10 @@ def test_a_lease_begins_again_on_a_route_that_has_become_slower_for_good():
 def test_a_lease_does_not_end_while_a_newer_pulse_may_be_waiting_in_the_homes_backlog():
     home = Home("bc")
     home.at(10, Pulse(0, (0,)))
-    home.peers.backlog_since = 11
+    home.peers.pace.backlog_since = 11
     home.at(15)
     assert not home.lease.has_ended
-    home.peers.backlog_since = float("inf")
+    home.peers.pace.backlog_since = float("inf")
     home.at(15.1)
     assert home.lease.has_ended
 
