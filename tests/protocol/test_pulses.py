@@ -8,7 +8,7 @@ from airfare.model.stream import State
 from airfare.protocol.constants import HOP_S
 from airfare.protocol.flows.pulses import Pulses
 from airfare.protocol.transport.feed import Urgency
-from airfare.protocol.transport.message import Pulse
+from airfare.protocol.transport.message import CLOCK_WRAP_MS, Pulse
 from airfare_lab.scenario import Control, Crash, Stop
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Hazards, OneWayLoss, SlowProcessor
@@ -86,12 +86,40 @@ def test_a_stream_runs_on_among_starved_relays_whose_pulses_take_many_seconds(ho
 
 
 @pytest.mark.parametrize("step_s", [0.2, 0.4])
-def test_a_starved_home_stalls_no_stream_for_want_of_fresh_pulses_while_it_hears_its_next_hop(step_s, monkeypatch):
+@pytest.mark.parametrize(("held_cs", "states"), [(1000, [State.ACTIVE]), (0, [State.ACTIVE, State.STALLED])])
+def test_a_starved_home_trusts_old_pulses_only_if_long_steps_explain_their_age(step_s, held_cs, states, monkeypatch):
     hazards = Hazards(processors=(SlowProcessor("a", begin=4, event_s=1, longest_s=step_s),))
     simulation = Simulation(path(2, duration_s=16), hazards)
     simulation.run_until(8)
-    monkeypatch.setattr(Pulses, "pulse_for", lambda *_: (Pulse(0, (1000,)), Urgency.LAZY))
-    assert [rate.state for rate in rates(simulation.finish(), "s")] == [State.ACTIVE]
+
+    def old_pulse(_, peer):
+        return Pulse(int(1000 * peer.clock.now) % CLOCK_WRAP_MS, (1000,), held_cs=held_cs), Urgency.LAZY
+
+    monkeypatch.setattr(Pulses, "pulse_for", old_pulse)
+    assert [rate.state for rate in rates(simulation.finish(), "s")] == states
+
+
+@pytest.mark.parametrize("starved", ["a", "b", "ab"])
+def test_crashes_in_a_row_on_quick_hops_stall_the_sender_within_3_s_behind_a_starved_relay(starved):
+    slow = tuple(SlowProcessor(name, begin=5, event_s=1, longest_s=0.1) for name in starved)
+    simulation = Simulation(path(8, control=Control(2, 1), duration_s=20), Hazards(processors=slow))
+    simulation.run_until(10)
+    for hop in range(8, 2, -1):
+        crash_after_a_last_word(simulation, hop)
+        wait(simulation, 1)
+    active, stalled = rates(simulation.finish(), "s")
+    assert (active.state, stalled.state) == (State.ACTIVE, State.STALLED)
+    assert stalled.t <= 10 + 3
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("apart_s", [0, 0.07])
+def test_a_stream_runs_on_when_five_relays_become_starved_at_any_moment(apart_s):
+    for seed in range(24):
+        slow = tuple(SlowProcessor(name, 6 + apart_s * seed, 16, event_s=1, longest_s=0.7) for name in RELAYS[:5])
+        scenario = path(4, control=Control(150, 20), duration_s=24, seed=seed)
+        lines = Simulation(scenario, Hazards(processors=slow)).finish()
+        assert [rate.state for rate in rates(lines, "s")] == [State.ACTIVE]
 
 
 def test_a_home_that_becomes_starved_does_not_resume_a_stream_on_a_route_whose_lease_has_ended():
@@ -143,7 +171,7 @@ def test_a_stream_runs_on_when_eight_slow_hops_begin_to_lose_40_percent_of_their
         assert [rate.state for rate in rates(lines, "s")] == [State.ACTIVE]
 
 
-@lease_ends
+@pytest.mark.slow
 def test_a_stream_runs_on_when_every_relay_of_eight_hops_takes_700_ms_for_a_step():
     for seed in range(60):
         slow = tuple(SlowProcessor(name, begin=6 + 0.07 * seed, end=16, event_s=1, longest_s=0.7) for name in RELAYS)

@@ -4,10 +4,9 @@ import math
 from collections.abc import Set
 from dataclasses import dataclass, field
 
-from airfare.model.stream import PROMISED_HOPS
 from airfare.protocol.clock import Alarm, VitalAlarm
-from airfare.protocol.constants import BACKLOG_FIRST_S, HOP_S, SILENCE_S
-from airfare.protocol.flows.constants import CLOCK_DRIFT, LEASE_S, SPARE_STANDS_S
+from airfare.protocol.constants import BACKLOG_FIRST_S, BEAT_S, HOP_S, SILENCE_S
+from airfare.protocol.flows.constants import CLOCK_DRIFT, LEASE_S, SLOWEST_ROUTE_S, SPARE_STANDS_S
 from airfare.protocol.transport.constants import REMEASURE_S
 from airfare.protocol.transport.message import CLOCK_WRAP_MS, Pulse
 from airfare.protocol.transport.peer import Peer
@@ -26,17 +25,29 @@ class Lease:
     taken_at: float
     holders: dict[object, Alarm] = field(default_factory=dict)  # each alarm rings when `has_ended` changes
     has_ended: bool = False
+    ended_on: float = -math.inf  # what `whole_at` was then
 
     @property
-    def ends_at(self) -> float:
-        """Time in which a newer pulse may be waiting in our own backlog does not count. Only a pulse revives it."""
+    def whole_at(self) -> float:
         evidence, hops = self.evidence, len(self.digests)
         whole_at = evidence.whole_at[hops - 1] if hops <= len(evidence.whole_at) else self.taken_at
         if laggards := evidence.laggards:
             whole_at = min([whole_at, *[laggards[each] for each in enumerate(self.digests) if each in laggards]])
-        if not self.has_ended:
-            whole_at = max(whole_at, evidence.excused_at) + evidence.peers.backlog_s
-        return evidence.lease_end(whole_at, hops, hops)
+        return whole_at
+
+    @property
+    def ends_at(self) -> float:
+        """Time in which a newer pulse may be waiting in our own backlog does not count.
+
+        Only newer evidence revives a lease, and not the news that a relay has become slow.
+        """
+        evidence, hops, whole_at = self.evidence, len(self.digests), self.whole_at
+        if self.has_ended and whole_at < self.ended_on + BEAT_S:
+            whole_at -= evidence.held_s
+        ends_at = evidence.lease_end(whole_at, hops, hops)
+        if evidence.held_s and evidence.whole_at:  # No slowness excuses a next hop that sends no pulse at all.
+            ends_at = min(ends_at, max(evidence.whole_at[0], self.taken_at) + LEASE_S - HOP_S)
+        return ends_at if self.has_ended else ends_at + evidence.peers.backlog_s
 
 
 class Evidence:
@@ -51,17 +62,20 @@ class Evidence:
         self.laggards: dict[tuple[int, int], float] = {}  # the same for each laggard's routes, by depth and digest
         self.leases: dict[Relays, Lease] = {}
         self.longest_lease = 0  # in hops
-        self.delay_s = 0.0  # what the slowest long route takes, as its pulses are dated
+        self.delay_s = 0.0  # what the slowest route takes, as its pulses are dated
         self.heard_at = -math.inf
-        # Among starved relays a pulse can take any time, and only their failure detectors can tell of a break. So a
-        # relay whose own steps are long takes all routes to be whole when it hears the next hop.
-        self.excused_at = -math.inf
+        self._held_further_s = 0.0
         self._sent_ms = 0
         self._due_at = -math.inf  # when the pulse would have come, had it been as quick as the quickest
         self._punctual_at = -math.inf  # when a pulse last came about when it was due
         self._allowance_s = 0.0
         self._ended: Set[Lease] = frozenset()
         self._alarm = VitalAlarm(peers.clock, self.review_leases)
+
+    @property
+    def held_s(self) -> float:
+        """The most that the long steps of starved relays add to a route, with our own."""
+        return self._held_further_s + self.peers.pace.hold_s
 
     def take(self, pulse: Pulse) -> None:
         now, peer = self.peers.clock.now, self.peer
@@ -72,21 +86,23 @@ class Evidence:
         self.whole_at = [at, *[at - waited / 100 for waited in pulse.waits_cs]]
         self.laggards = {(depth, tag): at - waited / 100 for depth, tag, waited in pulse.laggards}
         self.delay_s = pulse.delay_cs / 100 + HOP_S - peer.trips.spare_s
-        if self.peers.pace.runs_late:
-            self.excused_at = now
+        # A relay knows that it is starved only after two long steps, but a pulse that leaves it late shows that sooner.
+        seen_s = 2 * (now - self._due_at) if peer.is_behind else 0
+        self._held_further_s = max(pulse.held_cs / 100, seen_s)
         if self.leases:
             self.review_leases()
 
     def lease_end(self, whole_at: float, onward_hops: int, all_hops: int) -> float:
         """Returns when evidence of this time runs out for a path, of which `onward_hops` lie beyond this relay.
 
-        A long path that is slower than the promises allow for gets a lease that is longer by the difference.
+        A path that is slower than the promises allow for, by its length or by its relays' steps, gets a lease that is
+        longer by the difference.
         """
         ends_at = whole_at + LEASE_S - all_hops * HOP_S
-        if all_hops <= PROMISED_HOPS:
+        if (excess_s := all_hops * HOP_S + self.held_s - SLOWEST_ROUTE_S) <= 0:
             return ends_at
         saved_s = max(onward_hops * HOP_S - self.delay_s, 0) if onward_hops <= len(self.whole_at) else 0
-        return ends_at + max((all_hops - PROMISED_HOPS) * HOP_S - saved_s, 0)
+        return ends_at + max(excess_s - saved_s, 0)
 
     def leases_ending_by(self, time: float) -> list[Lease]:
         if time < self._no_lease_ends_before():
@@ -98,7 +114,7 @@ class Evidence:
         ended = dict.fromkeys(self.leases_ending_by(now))
         if ended.keys() != self._ended:
             for lease in [each for each in (*self._ended, *ended) if each.has_ended != (each in ended)]:
-                lease.has_ended = lease in ended
+                lease.has_ended, lease.ended_on = lease in ended, lease.whole_at
                 for wake in lease.holders.values():
                     wake.hurry()
             self._ended = ended.keys()

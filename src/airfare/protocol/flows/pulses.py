@@ -35,7 +35,6 @@ class _Reader:
 
     flows: Counter[tuple[Evidence, int, int]] = field(default_factory=Counter)  # by next hop, last depth and all hops
     onward: dict[Evidence, dict[int, int]] = field(default_factory=dict)  # by last depth: the most hops of such a flow
-    long_ways: set[Evidence] = field(default_factory=set)  # the next hops of flows with more than `PROMISED_HOPS`
     patience_s: float = math.inf  # older evidence from one next hop would endanger the leases through another
     told_at: float = -math.inf
     told_end: float = -math.inf  # of the lease that its last pulse renewed least
@@ -52,7 +51,6 @@ class _Reader:
                 self.onward.setdefault(each, {})[last] = all_hops
                 spare_s = max(PROMISED_HOPS - all_hops, 0) * HOP_S
                 self.patience_s = c.LAGGING_S + spare_s if len(self.onward) > 1 else math.inf
-            self.long_ways = {each for each, _, all_hops in self.flows if all_hops > PROMISED_HOPS}
 
 
 @dataclass(eq=False, slots=True)
@@ -115,8 +113,9 @@ class Pulses:
         now = self._clock.now
         sent_ms = int(1000 * now) % CLOCK_WRAP_MS
         is_lossy = now < peer.missed_us_at + c.LOSSY_S
+        held_cs = _centiseconds(self._peers.pace.hold_s)
         if (reader := self._readers.get(peer)) is None:
-            return Pulse(sent_ms), _urgency(LEASE_S - peer.hops_from_home * HOP_S, is_lossy)
+            return Pulse(sent_ms, held_cs=held_cs), _urgency(LEASE_S - peer.hops_from_home * HOP_S, is_lossy)
         summary, read_at = self._sum_up(reader), now - self._peers.backlog_s
         if summary.first_end > reader.told_end + c.LAGGING_S:
             reader.lossy_until = now + c.LOSSY_S
@@ -125,9 +124,10 @@ class Pulses:
         waits = tuple([_centiseconds(read_at - summary.whole_at.get(depth, read_at)) for depth in depths])
         latest = sorted(summary.laggards.items(), key=itemgetter(1))[-MAX_LAGGARDS:]  # Older ones are known as breaks.
         laggards = tuple([(depth + 1, digest, _centiseconds(read_at - at)) for (depth, digest), at in latest])
-        delay_cs = _centiseconds(max([each.delay_s for each in reader.long_ways])) if reader.long_ways else 0
+        delay_cs = _centiseconds(max([each.delay_s for each in reader.onward]))
+        held_cs += _centiseconds(max([each.held_s if each.peer.alive else 0 for each in reader.onward]))
         urgency = _urgency(summary.first_end - now, is_lossy or now < reader.lossy_until)
-        return Pulse(sent_ms, waits, laggards, delay_cs), urgency
+        return Pulse(sent_ms, waits, laggards, delay_cs, held_cs), urgency
 
     def _must_beat_now(self, reader: _Reader) -> bool:
         """A heartbeat that is nearly due follows the next hop's at once, so that those along a route fall into step.
@@ -144,14 +144,15 @@ class Pulses:
         now, summary = self._clock.now, _Summary({}, {})
         whole_at, ends = summary.whole_at, []
         for evidence, depths in reader.onward.items():
-            times, excused_at, deepest = evidence.whole_at, evidence.excused_at, max(depths)
-            known = {depth: max(times[depth], excused_at) for depth in depths if depth < len(times)}
+            times, deepest = evidence.whole_at, max(depths)
+            known = {depth: times[depth] for depth in depths if depth < len(times)}
             laggards = {
-                (depth, digest ^ evidence.peer.tag): max(at, excused_at)
+                (depth, digest ^ evidence.peer.tag): at
                 for (depth, digest), at in evidence.laggards.items()
                 if depth <= deepest
             }
-            if known and (now > min(known.values()) + reader.patience_s or self._is_silent(evidence)):
+            patience_s = reader.patience_s + evidence.held_s
+            if known and (now > min(known.values()) + patience_s or self._is_silent(evidence)):
                 laggards[0, evidence.peer.tag], known = min(known.values()), dict.fromkeys(known, now)
             for depth, at in known.items():
                 whole_at[depth] = min(whole_at.get(depth, at), at)
