@@ -34,7 +34,7 @@ NO_ROUTE_ADVICE = f"check its address, and that it is 1 to {MAX_HOPS} hops away,
 DEAD_ENDS = {
     DeadEnd.NO_ROUTE: "has no route to the destination (check its address, and `ip route` there)",
     DeadEnd.NO_RELAY: "hears no relay at the next router on the way, and finds no way past it (run `airfare doctor`)",
-    DeadEnd.TOO_FAR: f"is as far as a stream can go, or further: a route may have {MAX_HOPS} hops, and take 1.44 s one way",
+    DeadEnd.TOO_FAR: f"is at least as far as a stream can go, which is {MAX_HOPS} hops, or 1.44 s one way",
     DeadEnd.LOOP: "routes the destination back to a relay that the stream has crossed",
     DeadEnd.LOCAL: "reaches the destination without crossing a mesh link, so there is no airtime to reserve",
     DeadEnd.LOOKING: "is still finding out where the route leads",

@@ -187,8 +187,8 @@ class Flow:
         if old is None or (path, stamps, self.tail, gaps) != (old.path, old.stamps, old.tail, old.gaps):
             name = self.opened.slot, self.opened.serial
             delay_s = further.delay_ms / 1000 + self.target.trips.measured_delay_s if further and self.target else 0
-            way = self.tail, gaps, milliseconds(delay_s)
-            self.route = Route(*name, next_serial(), path, stamps, self.step_kbps, *way)
+            delay_ms = milliseconds(delay_s)
+            self.route = Route(*name, next_serial(), path, stamps, self.step_kbps, self.tail, gaps, delay_ms)
 
     def zones_with_no_contact_so_far(self) -> list[int]:
         """Returns those of our zones whose contacts are further on, or all of them if the route is not whole."""

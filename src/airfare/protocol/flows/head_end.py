@@ -8,7 +8,7 @@ import math
 from airfare.model.stream import PROMISED_HOPS, QUIET_S, Cause, DeadEnd, Why
 from airfare.protocol.allocation.policy import Policy
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import ORPHAN_S, SLOW_DOWN_S
+from airfare.protocol.constants import HOP_S, ORPHAN_S, SLOW_DOWN_S
 from airfare.protocol.flows.constants import BREAK_CLEARS_S, BREAK_STANDS_S, DELAY_ERROR_S, MAX_FLOWS, SLOWEST_ROUTE_S
 from airfare.protocol.flows.evidence import Lease
 from airfare.protocol.flows.flow import Block
@@ -168,6 +168,12 @@ class HeadEnd:
         return self._peers.clock.now
 
     @property
+    def _oldest_news_s(self) -> float:
+        """How long an offer may have been on its way."""
+        route = self._flow.route
+        return max((self.hops - 1) * HOP_S, route.delay_ms / 1000 if route else 0)
+
+    @property
     def _is_turned_down(self) -> bool:
         """Whether a zone has no room for our start after all. It sends nothing yet, so its layers go at once."""
         is_pending = self._flow.wish.standing is Standing.APPLYING and self._flow.terms.may_be_turned_down
@@ -199,8 +205,8 @@ class HeadEnd:
                     self.blocked_at = self._now
                 if report.obstacle is Obstacle.REFUSED:
                     self.refusal = report.cause
-                if report.moved:  # The news may have come from the last link.
-                    self.moved_at = min(self.moved_at, self._now - max(self.hops - 1, 0) * self._peers.hop_s)
+                if report.moved:
+                    self.moved_at = min(self.moved_at, self._now - self._oldest_news_s)
                 self.offer = report
             case Route() if report.path != self._route and not self._is_closed:
                 self._release_lease()
