@@ -6,7 +6,7 @@
 
 **The cause.** Only the number of hops was limited. No cut can cross a route of 2.9 s within 2 s.
 
-**The fix.** A `Route` adds up its hops' measured delays. The home refuses a start on over 8 hops as `too_far`, if both that sum and half of its own round trip exceed 1.44 s.
+**The fix.** A `LongRoute` adds up its hops' measured delays. The home refuses a start on over 8 hops as `too_far`, if both that sum and half of its own round trip exceed 1.44 s.
 The sum alone could be old, since an idle link is never measured again, and the round trip alone may include a pause. Lost copies of polls refused 1 start in 4 on 9 hops of exactly 160 ms, so 45 ms are allowed for them.
 
 **The cost.** Such starts are refused, and the origin and the gate serve their viewers unmanaged. Release 2.0.0 refused every route of over 8 hops. The audit now accepts this refusal, from the scenario's own delays.

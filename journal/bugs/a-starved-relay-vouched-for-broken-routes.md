@@ -21,7 +21,10 @@ A relay counts its own steps without waiting for a pulse. It counts its next hop
 
 **Tried.** Without the next hop's lateness, five relays stalled in 2 runs of 24. Without a bound for a next hop that sends no pulse, five pauses of a home put off a stall to 3.17 s.
 
-**The cost.** Two bytes in most pulses. The figure is one for each next hop, so a starved relay on another branch can lengthen the lease of a route that is slow itself.
+Giving every route's delay in every pulse and `Route` was simpler. But those few bytes split datagrams differently, and two saved backlogs of starts were then answered up to 1.8 s late, which is a known bug that they miss by luck.
+The time that quick hops save is now read from the pulses' own ages, and only a pulse that has been held has the new field.
+
+**The cost.** A few bytes in the pulses that cross a starved relay. The figure is one for each next hop, so a starved relay on another branch can lengthen the lease of a route that is slow itself.
 
 **Still open.** On eight hops of 180 ms, steps of 0.15 s make the route take about 3 s, so crashes in a row are told late there. And a relay whose first long steps make a silence of 1.05 s, with no warning, is taken for dead.
 With five of nine relays suddenly at 0.5 s, that stalls 11 runs of 24. Before, all 60 runs stalled, 39 of them by the lease.

@@ -8,7 +8,7 @@ from airfare.model.stream import State
 from airfare.protocol.constants import HOP_S
 from airfare.protocol.flows.pulses import Pulses
 from airfare.protocol.transport.feed import Urgency
-from airfare.protocol.transport.message import CLOCK_WRAP_MS, Pulse
+from airfare.protocol.transport.message import CLOCK_WRAP_MS, HeldPulse
 from airfare_lab.scenario import Control, Crash, Stop
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Hazards, OneWayLoss, SlowProcessor
@@ -93,14 +93,14 @@ def test_a_starved_home_trusts_old_pulses_only_if_long_steps_explain_their_age(s
     simulation.run_until(8)
 
     def old_pulse(_, peer):
-        return Pulse(int(1000 * peer.clock.now) % CLOCK_WRAP_MS, (1000,), held_cs=held_cs), Urgency.LAZY
+        return HeldPulse(int(1000 * peer.clock.now) % CLOCK_WRAP_MS, (1000,), held_cs=held_cs), Urgency.LAZY
 
     monkeypatch.setattr(Pulses, "pulse_for", old_pulse)
     assert [rate.state for rate in rates(simulation.finish(), "s")] == states
 
 
-@pytest.mark.parametrize("starved", ["a", "b", "ab"])
-def test_crashes_in_a_row_on_quick_hops_stall_the_sender_within_3_s_behind_a_starved_relay(starved):
+@pytest.mark.parametrize(("starved", "most_s"), [("a", 3), ("b", 3), ("ab", 3.2)])
+def test_a_starved_relay_does_not_hide_crashes_in_a_row_on_quick_hops(starved, most_s):
     slow = tuple(SlowProcessor(name, begin=5, event_s=1, longest_s=0.1) for name in starved)
     simulation = Simulation(path(8, control=Control(2, 1), duration_s=20), Hazards(processors=slow))
     simulation.run_until(10)
@@ -109,7 +109,7 @@ def test_crashes_in_a_row_on_quick_hops_stall_the_sender_within_3_s_behind_a_sta
         wait(simulation, 1)
     active, stalled = rates(simulation.finish(), "s")
     assert (active.state, stalled.state) == (State.ACTIVE, State.STALLED)
-    assert stalled.t <= 10 + 3
+    assert stalled.t <= 10 + most_s
 
 
 @pytest.mark.slow

@@ -3,12 +3,14 @@
 import math
 from collections.abc import Set
 from dataclasses import dataclass, field
+from itertools import zip_longest
 
+from airfare.model.stream import PROMISED_HOPS
 from airfare.protocol.clock import Alarm, VitalAlarm
 from airfare.protocol.constants import BACKLOG_FIRST_S, BEAT_S, HOP_S, SILENCE_S
 from airfare.protocol.flows.constants import CLOCK_DRIFT, LEASE_S, SLOWEST_ROUTE_S, SPARE_STANDS_S
 from airfare.protocol.transport.constants import REMEASURE_S
-from airfare.protocol.transport.message import CLOCK_WRAP_MS, Pulse
+from airfare.protocol.transport.message import CLOCK_WRAP_MS, HeldPulse, Pulse
 from airfare.protocol.transport.peer import Peer
 from airfare.protocol.transport.peers import Peers
 
@@ -62,9 +64,10 @@ class Evidence:
         self.laggards: dict[tuple[int, int], float] = {}  # the same for each laggard's routes, by depth and digest
         self.leases: dict[Relays, Lease] = {}
         self.longest_lease = 0  # in hops
-        self.delay_s = 0.0  # what the slowest route takes, as its pulses are dated
+        self.delay_s = 0.0  # what the slowest long route takes, as its pulses are dated
         self.heard_at = -math.inf
         self._held_further_s = 0.0
+        self._saved_s: list[float] = []  # by depth: how much quicker than `HOP_S` a hop its pulses have come
         self._sent_ms = 0
         self._due_at = -math.inf  # when the pulse would have come, had it been as quick as the quickest
         self._punctual_at = -math.inf  # when a pulse last came about when it was due
@@ -88,7 +91,9 @@ class Evidence:
         self.delay_s = pulse.delay_cs / 100 + HOP_S - peer.trips.spare_s
         # A relay knows that it is starved only after two long steps, but a pulse that leaves it late shows that sooner.
         seen_s = 2 * (now - self._due_at) if peer.is_behind else 0
-        self._held_further_s = max(pulse.held_cs / 100, seen_s)
+        self._held_further_s = max(pulse.held_cs / 100 if isinstance(pulse, HeldPulse) else 0, seen_s)
+        earlier = self._saved_s if self.held_s else []
+        self._saved_s = [max(at - now, was_s) for at, was_s in zip_longest(self.whole_at, earlier, fillvalue=-math.inf)]
         if self.leases:
             self.review_leases()
 
@@ -101,8 +106,10 @@ class Evidence:
         ends_at = whole_at + LEASE_S - all_hops * HOP_S
         if (excess_s := all_hops * HOP_S + self.held_s - SLOWEST_ROUTE_S) <= 0:
             return ends_at
-        saved_s = max(onward_hops * HOP_S - self.delay_s, 0) if onward_hops <= len(self.whole_at) else 0
-        return ends_at + max(excess_s - saved_s, 0)
+        if onward_hops > len(self.whole_at):
+            return ends_at + excess_s
+        saved_s = onward_hops * HOP_S - self.delay_s if all_hops > PROMISED_HOPS else self._saved_s[onward_hops - 1]
+        return ends_at + max(excess_s - max(saved_s, 0), 0)
 
     def leases_ending_by(self, time: float) -> list[Lease]:
         if time < self._no_lease_ends_before():

@@ -10,13 +10,15 @@ from operator import attrgetter
 from typing import NamedTuple
 
 from msgspec import UNSET, UnsetType
+from msgspec.structs import asdict
 
 from airfare.model.ladder import MAX_KBPS, MAX_LAYERS
-from airfare.model.stream import MAX_HOPS, Cause, DeadEnd, Why
+from airfare.model.stream import MAX_HOPS, PROMISED_HOPS, Cause, DeadEnd, Why
 from airfare.protocol.constants import HOP_S, MAX_LENDING_GROUPS, REACTION_S, SILENCE_S
 from airfare.protocol.flows.messages import (
     FREE,
     Ask,
+    LongRoute,
     Offer,
     Open,
     Permit,
@@ -25,6 +27,7 @@ from airfare.protocol.flows.messages import (
     Wish,
     add_prices,
     add_tolls,
+    delay_of,
     milliseconds,
 )
 from airfare.protocol.flows.promise import first_promise, next_promise
@@ -186,9 +189,10 @@ class Flow:
         gaps = (self.relay, *gaps) if self.crosses_a_gap else gaps
         if old is None or (path, stamps, self.tail, gaps) != (old.path, old.stamps, old.tail, old.gaps):
             name = self.opened.slot, self.opened.serial
-            delay_s = further.delay_ms / 1000 + self.target.trips.measured_delay_s if further and self.target else 0
-            delay_ms = milliseconds(delay_s)
-            self.route = Route(*name, next_serial(), path, stamps, self.step_kbps, self.tail, gaps, delay_ms)
+            self.route = Route(*name, next_serial(), path, stamps, self.step_kbps, self.tail, gaps)
+            if further and self.target and len(self.opened.path) + len(further.path) > PROMISED_HOPS:
+                delay_ms = milliseconds(delay_of(further) + self.target.trips.measured_delay_s)
+                self.route = LongRoute(**asdict(self.route), delay_ms=delay_ms)
 
     def zones_with_no_contact_so_far(self) -> list[int]:
         """Returns those of our zones whose contacts are further on, or all of them if the route is not whole."""

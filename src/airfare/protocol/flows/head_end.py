@@ -8,11 +8,11 @@ import math
 from airfare.model.stream import PROMISED_HOPS, QUIET_S, Cause, DeadEnd, Why
 from airfare.protocol.allocation.policy import Policy
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import HOP_S, ORPHAN_S, SLOW_DOWN_S
+from airfare.protocol.constants import ORPHAN_S, SLOW_DOWN_S
 from airfare.protocol.flows.constants import BREAK_CLEARS_S, BREAK_STANDS_S, DELAY_ERROR_S, MAX_FLOWS, SLOWEST_ROUTE_S
 from airfare.protocol.flows.evidence import Lease
 from airfare.protocol.flows.flow import Block
-from airfare.protocol.flows.messages import FREE, Ask, Offer, Open, Route, Wish
+from airfare.protocol.flows.messages import FREE, Ask, Offer, Open, Route, Wish, delay_of
 from airfare.protocol.flows.promise import Source, steer
 from airfare.protocol.flows.transit import Transit
 from airfare.protocol.transport.feed import Urgency
@@ -169,9 +169,8 @@ class HeadEnd:
 
     @property
     def _oldest_news_s(self) -> float:
-        """How long an offer may have been on its way."""
-        route = self._flow.route
-        return max((self.hops - 1) * HOP_S, route.delay_ms / 1000 if route else 0)
+        """How long an offer may have been on its way, if no hop is slower than the first."""
+        return max(self.hops - 1, 0) * self._flow.target.timing.hop_s if self._flow.target else 0
 
     @property
     def _is_turned_down(self) -> bool:
@@ -190,7 +189,7 @@ class HeadEnd:
 
         Its hops' measurements may be old, and our own round trip may have met a loss or a pause. So both must say so.
         """
-        one_way_s = min(route.delay_ms / 1000, (self._now - self.opened_at) / 2)
+        one_way_s = min(delay_of(route), (self._now - self.opened_at) / 2)
         return len(route.path) - 1 > PROMISED_HOPS and one_way_s > SLOWEST_ROUTE_S + DELAY_ERROR_S
 
     def _release_lease(self) -> None:

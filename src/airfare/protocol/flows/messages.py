@@ -105,11 +105,20 @@ class Route(Value, frozen=True, omit_defaults=True, tag=ROUTE):
     step_kbps: Count  # the least that a hop's `Leeway` has allowed, or `MAX_KBPS` if no hop has fences
     tail: Name | None = None  # by which it goes on from the last relay
     gaps: Path = ()  # the relays whose links cross routers that run no relay
-    delay_ms: Milliseconds = 0  # from here to the last relay, as far as its hops have been measured
 
     @property
     def key(self) -> Key:
         return ROUTE, 0, self.slot
+
+
+class LongRoute(Route, frozen=True, tag=45):
+    """The route of a path of more than `PROMISED_HOPS`."""
+
+    delay_ms: Milliseconds = 0  # from here to the last relay, as far as its hops have been measured
+
+
+def delay_of(route: Route) -> float:
+    return route.delay_ms / 1000 if isinstance(route, LongRoute) else 0
 
 
 class Offer(Value, frozen=True, omit_defaults=True, tag=OFFER):
@@ -166,4 +175,4 @@ class Permit(Value, frozen=True, omit_defaults=True, tag=PERMIT):
         return PERMIT, 0, self.slot
 
 
-FlowEntry: TypeAlias = Open | Ask | Route | Offer
+FlowEntry: TypeAlias = Open | Ask | Route | LongRoute | Offer

@@ -24,7 +24,7 @@ from airfare.protocol.flows import constants as c
 from airfare.protocol.flows.constants import LEASE_S
 from airfare.protocol.flows.evidence import Evidence, Lease, Relays
 from airfare.protocol.transport.feed import Urgency
-from airfare.protocol.transport.message import CLOCK_WRAP_MS, MAX_LAGGARDS, MAX_WAIT_CS, Pulse
+from airfare.protocol.transport.message import CLOCK_WRAP_MS, MAX_LAGGARDS, MAX_WAIT_CS, HeldPulse, Pulse
 from airfare.protocol.transport.peer import Peer
 from airfare.protocol.transport.peers import Peers
 
@@ -35,6 +35,7 @@ class _Reader:
 
     flows: Counter[tuple[Evidence, int, int]] = field(default_factory=Counter)  # by next hop, last depth and all hops
     onward: dict[Evidence, dict[int, int]] = field(default_factory=dict)  # by last depth: the most hops of such a flow
+    long_ways: set[Evidence] = field(default_factory=set)  # the next hops of flows with more than `PROMISED_HOPS`
     patience_s: float = math.inf  # older evidence from one next hop would endanger the leases through another
     told_at: float = -math.inf
     told_end: float = -math.inf  # of the lease that its last pulse renewed least
@@ -51,6 +52,7 @@ class _Reader:
                 self.onward.setdefault(each, {})[last] = all_hops
                 spare_s = max(PROMISED_HOPS - all_hops, 0) * HOP_S
                 self.patience_s = c.LAGGING_S + spare_s if len(self.onward) > 1 else math.inf
+            self.long_ways = {each for each, _, all_hops in self.flows if all_hops > PROMISED_HOPS}
 
 
 @dataclass(eq=False, slots=True)
@@ -115,7 +117,7 @@ class Pulses:
         is_lossy = now < peer.missed_us_at + c.LOSSY_S
         held_cs = _centiseconds(self._peers.pace.hold_s)
         if (reader := self._readers.get(peer)) is None:
-            return Pulse(sent_ms, held_cs=held_cs), _urgency(LEASE_S - peer.hops_from_home * HOP_S, is_lossy)
+            return _held(Pulse(sent_ms), held_cs), _urgency(LEASE_S - peer.hops_from_home * HOP_S, is_lossy)
         summary, read_at = self._sum_up(reader), now - self._peers.backlog_s
         if summary.first_end > reader.told_end + c.LAGGING_S:
             reader.lossy_until = now + c.LOSSY_S
@@ -124,10 +126,10 @@ class Pulses:
         waits = tuple([_centiseconds(read_at - summary.whole_at.get(depth, read_at)) for depth in depths])
         latest = sorted(summary.laggards.items(), key=itemgetter(1))[-MAX_LAGGARDS:]  # Older ones are known as breaks.
         laggards = tuple([(depth + 1, digest, _centiseconds(read_at - at)) for (depth, digest), at in latest])
-        delay_cs = _centiseconds(max([each.delay_s for each in reader.onward]))
-        held_cs += _centiseconds(max([each.held_s if each.peer.alive else 0 for each in reader.onward]))
+        delay_cs = _centiseconds(max([each.delay_s for each in reader.long_ways])) if reader.long_ways else 0
+        held_cs = max([held_cs, *[_centiseconds(each.held_s) for each in reader.onward if each.peer.alive]])
         urgency = _urgency(summary.first_end - now, is_lossy or now < reader.lossy_until)
-        return Pulse(sent_ms, waits, laggards, delay_cs, held_cs), urgency
+        return _held(Pulse(sent_ms, waits, laggards, delay_cs), held_cs), urgency
 
     def _must_beat_now(self, reader: _Reader) -> bool:
         """A heartbeat that is nearly due follows the next hop's at once, so that those along a route fall into step.
@@ -171,6 +173,10 @@ class Pulses:
         if name not in self._evidence:
             self._evidence[name] = Evidence(self._peers, self._peers.by_name[name])
         return self._evidence[name]
+
+
+def _held(pulse: Pulse, held_cs: int) -> Pulse:
+    return HeldPulse(pulse.sent_ms, pulse.waits_cs, pulse.laggards, pulse.delay_cs, held_cs) if held_cs else pulse
 
 
 def _centiseconds(seconds: float) -> int:
