@@ -13,7 +13,7 @@
 **The fix.**
 
 1. A home that knows that its disk is not the last one marks each unread neighbour on the roster as needed. Only that neighbour's report or `--trust-disk` clears the mark. Plain starts now wait for the same things as listings. A refusal is saved while any of those is missing, so an unnumbered retry that was refused is not listed later. The roster also keeps each neighbour's copy id, so that a renamed one is not awaited.
-2. Such a row is kept out of sight, and returns if its sender asks. Deleting it could lose a confirmed start after more bad disks than are promised.
+2. Such a row is kept out of sight, and returns if its sender asks. Deleting it could lose a confirmed start after more bad disks than are promised. At first only its own panel had to have been read since. Story 68 of `Stranding` then hid a start that another panel had confirmed.
 3. The home notes when it last forgot a stop, for each of 4,096 hashes of names. A start whose `waited_s` reaches back that far is refused as `cancelled`. After a restart, that holds for every name.
 
 **The cost.** After a lost disk beside a neighbour that is gone for good, or a power cut that leaves a replica dead, starts without `new_name` get 503 until the operator uses `--trust-disk`. They used to be served after ten minutes. The gate and the origin send `new_name`, and do not wait.

@@ -43,7 +43,7 @@ def cases(quick: bool) -> Iterator[Model[Any]]:
     if quick:
         yield from (Stories(range(first, first + 150)) for first in (0, 150))
         yield from (Stories(range(50), kind) for kind in (Overtaking, Outvoting, Overriding, Outwaiting))
-        yield Stories(range(20), Hub)
+        yield from (Stories(range(20), Hub), Stories(range(50, 100), Stranding))
         return
     yield SmallCase(2, bad=1, requests="cap stop")
     yield SmallCase(2, bad=1, requests="cap cap")
