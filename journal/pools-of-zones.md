@@ -45,7 +45,9 @@ These are single simulated runs of 60 s, with 150 relays and 62 streams, before 
 
 The evenings' extra switches are not traced. Seed 6 gives exactly the same figures without the junior's mend, and without inherited layers.
 
-## Meshes with no pool: open
+## Meshes with no pool
+
+This has [since been fixed](bugs/utility-stayed-low-where-no-pool-formed.md) in another way.
 
 With over 24 zones, or a zone with over 100 streams or with a gate's, the stewards bargain as before, and the old bugs remain. A row of 30 roomy zones holds fine ladders beside coarse ones at 91.9%, which is an expected failure.
 A tester brought the swing back on real processes in the same way, and with 101 streams of one layer on one more hop.

@@ -391,6 +391,9 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [Chaos runs that are not traced](untraced-chaos-runs.md)
 - [Two relays took the same air although others joined them](upper-layers-beside-an-unheard-relay.md)
 - [The radio could crash its relay by asking for the links' use](uses-divides-by-zero.md)
+- [Utility stayed low on slow relays](utility-stayed-low-on-slow-relays.md)
+- [Utility stayed low on links that wobble](utility-stayed-low-on-wobbling-links.md)
+- [Utility swung, or stayed low, where no pool formed](utility-stayed-low-where-no-pool-formed.md)
 - [Utility swung, or stayed low, where zones meet](utility-stayed-low-where-zones-meet.md)
 - [The valley test failed now and then](valley-test-failed-now-and-then.md)
 - [One false ask made an honest relay's datagrams unreadable](version-overflow.md)

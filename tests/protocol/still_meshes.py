@@ -1,7 +1,7 @@
 """Random meshes of several zones, in which nothing changes once their streams have started."""
 
 import math
-from itertools import combinations
+from itertools import combinations, pairwise
 from random import Random
 
 from airfare_lab.audit.run import Run
@@ -11,6 +11,7 @@ from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import link, mesh, start
 
 USUAL = ((500, 55.0), (1000, 70.0), (2000, 82.0), (4000, 91.0), (8000, 96.0))
+FINE = tuple((round(400 * 1.1**n), 40 + 53 * math.log(n + 1, 32)) for n in range(32))
 
 
 def draw_ladder(rng):
@@ -45,6 +46,39 @@ def still_mesh(seed, relays=(7, 14), streams=(6, 16)):
     hears = tuple(Hearing(*pair, 1) for pair in near if channels == 1)
     control = Control(rng.choice([5, 50, 150, 150]), 4, rng.choice([0, 0.01]))
     return mesh(links, *starts, ladders=ladders, hears=hears, control=control, duration_s=48, seed=seed)
+
+
+def loops_of_large_layers():
+    """Each link of a row is a zone. Large layers cross several of the same zones, so bargains form many loops."""
+    rows = enumerate(zip(pairwise("abcdefg"), (16.15, 17.85, 21.82, 15.28, 14.75, 20.78), strict=True), 1)
+    links = [link(ends, mbps, channel=channel) for channel, (ends, mbps) in rows]
+    routes, fine = ("ae", "cg", "fb", "bd", "ce", "dc", "fd", "cg", "af", "ce", "ef", "bg", "ec"), (0, 2, 7, 11)
+    starts = [start(0.2 + n / 5, ends, f"s{n}", "fine" if n in fine else "two") for n, ends in enumerate(routes)]
+    ladders = {"fine": FINE, "two": ((500, 40.0), (4000, 90.0))}
+    return mesh(links, *starts, ladders=ladders, control=Control(10, 0), duration_s=46)
+
+
+def beside_too_many_zones_for_a_pool(scenario):
+    """A row of 26 full zones leads on from its first stream. Their streams have too little weight to hide a loss."""
+    first = scenario.events[0]
+    row = [first.to, *[f"x{n:02}" for n in range(26)]]
+    links = [link(ends, 5, channel=200 + n) for n, ends in enumerate(pairwise(row))]
+    routes = zip([first.home, *row[2::2]], [*row[3::2], row[-1]], strict=False)
+    starts = [start(1, ends, f"t{n}", "added", weight=0.02) for n, ends in enumerate(routes)]
+    return _with(scenario, links, starts, ((10, 50.0), (3000, 90.0)))
+
+
+def among_too_many_streams_for_a_pool(scenario):
+    """220 small streams of little weight go the way of its first stream. Together they could take 8.8 Mbps."""
+    first = scenario.events[0]
+    starts = [start(1 + n / 100, (first.home, first.to), f"t{n}", "added", weight=0.001) for n in range(220)]
+    return _with(scenario, [], starts, ((1, 50.0), (40, 90.0)))
+
+
+def _with(scenario, links, starts, ladder):
+    same = {key: getattr(scenario, key) for key in ("hears", "control", "duration_s", "seed")}
+    ladders = scenario.ladders | {"added": ladder}
+    return mesh([*scenario.links, *links], *scenario.events, *starts, ladders=ladders, **same)
 
 
 def lowest_share_of_the_optimum(scenario, **options):

@@ -7,15 +7,27 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
+from airfare.model.stream import TOKEN_KBPS, Borrowing, Match, Start, Stream
 from airfare.protocol.allocation import joint
 from airfare.protocol.relay import Relay
+from airfare.protocol.transport.pace import Pace
 from airfare_lab import record
 from airfare_lab.audit import audit, check
+from airfare_lab.audit.run import Run
+from airfare_lab.audit.utility import Utility
 from airfare_lab.policies import WithoutSearch
 from airfare_lab.scenario import Cap, Control, Crash, Restart, Stop
 from airfare_lab.simulator import Simulation
-from tests.protocol.meshes import kept_promises, link, mesh, start
-from tests.protocol.still_meshes import USUAL, lowest_share_of_the_optimum, still_mesh
+from airfare_lab.simulator.hazards import Hazards, SlowProcessor
+from tests.protocol.meshes import ask, kept_promises, link, mesh, start
+from tests.protocol.still_meshes import (
+    USUAL,
+    among_too_many_streams_for_a_pool,
+    beside_too_many_zones_for_a_pool,
+    loops_of_large_layers,
+    lowest_share_of_the_optimum,
+    still_mesh,
+)
 
 SPORT = ((500, 30.0), (1000, 48.0), (2000, 66.0), (4000, 82.0), (8000, 93.0))
 HARD_SEEDS = 126, 250, 287  # With bargains alone, they are at 82 to 92%.
@@ -84,6 +96,45 @@ def test_fine_ladders_beside_coarse_ones_reach_the_optimum():
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/pools-of-zones.md")
 def test_fine_ladders_beside_coarse_ones_reach_the_optimum_among_too_many_zones_for_a_pool():
     assert lowest_share_of_the_optimum(coarse_beside_fine(more_hops=30)) > 0.95
+
+
+HARD_MESHES = {
+    "loops": loops_of_large_layers,
+    "coarse beside fine": partial(coarse_beside_fine, more_hops=0),
+    "random": partial(still_mesh, HARD_SEEDS[-1]),
+}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("name", HARD_MESHES)
+@pytest.mark.parametrize("enlarge", [beside_too_many_zones_for_a_pool, among_too_many_streams_for_a_pool])
+def test_a_mesh_that_is_too_large_for_a_pool_reaches_the_optimum(name, enlarge):
+    assert lowest_share_of_the_optimum(enlarge(HARD_MESHES[name]())) > 0.95
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("name", HARD_MESHES)
+def test_a_mesh_in_which_a_gates_stream_prevents_a_pool_reaches_the_optimum(name):
+    scenario = HARD_MESHES[name]()
+    simulation, first = Simulation(scenario), scenario.events[0]
+    simulation.run_until(1)
+    household = Stream("household", first.to, ((TOKEN_KBPS, 1.0),), 0, match=Match(borrows=Borrowing.LAST))
+    assert ask(simulation, first.home, Start(household)).result == "ok"
+    lines = [line for line in simulation.finish() if getattr(line, "stream", None) != household.name]
+    assert Utility(Run(scenario, lines), cores=1).calm_share() > 0.95
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("name", HARD_MESHES)
+def test_stewards_on_a_thirtieth_of_a_core_reach_the_optimum(name):
+    scenario = HARD_MESHES[name]()
+    hazards = Hazards(processors=tuple(SlowProcessor(site.id, call_s=1.5e-5) for site in scenario.relays))
+    assert lowest_share_of_the_optimum(scenario, hazards=hazards) > 0.95
+
+
+@pytest.mark.slow
+def test_stewards_whose_neighbours_stay_overworked_reach_the_optimum(monkeypatch):
+    monkeypatch.setattr(Pace, "needs_thrift", True)
+    assert lowest_share_of_the_optimum(loops_of_large_layers()) > 0.95

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Mapping
 
+from airfare.model.ladder import MAX_LAYERS
 from airfare.protocol.allocation import constants as c
 from airfare.protocol.allocation.books import Path
 from airfare.protocol.allocation.joint import Award, Part
@@ -26,6 +27,10 @@ class Agreement:
         return any(group.is_planned for group in self._zone.groups)
 
     @property
+    def needs_advice(self) -> bool:
+        return any(path.proposed for path in self._zone.paths.values())
+
+    @property
     def still_at(self) -> float:
         """When the zone's air will have been still for long enough to take part in a pool."""
         calm_since = [max(link.stirred_at, link.readings.calm_since) for link in self._zone.links.values()]
@@ -37,6 +42,10 @@ class Agreement:
         layers = {id_of(path): path.kept for path in self._zone.paths.values()}
         layers |= {each: award.layers for each, award in self._awards.items()}
         return Part(statement, tuple([layers[demand.id] for demand in statement.demands]), self.stands)
+
+    def advise(self, layers: Mapping[int, int]) -> None:
+        for path in self._zone.paths.values():
+            path.advised = layers.get(id_of(path), MAX_LAYERS)
 
     def adopt(self, awards: Mapping[int, Award]) -> None:
         """With no awards, the agreement ends."""

@@ -4,18 +4,21 @@ No steward can then find them alone, and prices cannot either, because there may
 fill the groups. So each steward tells a shared stream its *tolls*: for each layer, the utility that the zone's other
 streams would lose by making room for it. It works them out with each of those streams' utilities reduced by the tolls
 of their other zones. This is max-sum message passing. Where zones and streams form no loop it settles on the optimum.
-Elsewhere it may not settle, so a bargain has a time limit, and layers change only where all of a path's zones agree.
+Elsewhere it might not settle, so each zone adds a surcharge to the layers that are beyond its advice. A bargain also
+has a time limit, and layers change only where all of a path's zones agree.
 """
 
 import math
 from collections.abc import Mapping
+from itertools import pairwise
 from zlib import crc32
 
 from airfare.model.ladder import MAX_LAYERS
 from airfare.protocol.allocation import constants as c
-from airfare.protocol.allocation.books import Path
+from airfare.protocol.allocation.books import Path, paths_in
+from airfare.protocol.allocation.crowd import foremost
 from airfare.protocol.allocation.draft import Draft
-from airfare.protocol.allocation.search import Values, best_layers, better_layers, offer, values_of
+from airfare.protocol.allocation.search import Packing, Values, offer, values_of
 
 
 class Bargain:
@@ -27,44 +30,94 @@ class Bargain:
 
     def step(self, draft: Draft, highest: Mapping[Path, int]) -> bool:
         """Sets the paths' `tolls` and `proposed`. Returns whether the bargain is open, so no other plan may be made."""
-        now, shared = draft.now, [path for path in highest if path.facts.allowed_elsewhere < MAX_LAYERS]
-        highest = _within_reach(draft, highest) if shared and len(highest) <= c.MAX_BARGAINED_LAYERS else highest
-        if not shared or sum(highest.values()) - len(highest) > c.MAX_BARGAINED_LAYERS:
-            for path in shared:  # Among so many layers, the price is what making room costs.
+        now, all_shared = draft.now, [path for path in highest if path.facts.allowed_elsewhere < MAX_LAYERS]
+        highest = self._at_stake(draft, highest) if all_shared else {}
+        for path in all_shared:
+            if path not in highest:  # Among so many streams, the price is what making room for a small one costs.
                 kbps, upper = path.curve.kbps, range(2, len(path.facts.tolls) + 2)
                 _set_tolls(path, [path.route.price * (kbps[layers] - kbps[1]) for layers in upper])
+                path.proposed = 0
+        if not (shared := [path for path in all_shared if path in highest]):
             return False
-        given = (
-            {path: (most, path.facts.tolls, path.tolls, draft.shares(path.route)) for path, most in highest.items()},
-            shared,
-        )
+        given = {
+            path: (most, path in shared, path.advised, path.facts.tolls, path.tolls, draft.shares(path.route))
+            for path, most in highest.items()
+        }
         if given != self._given and (now >= self.round_at or self._found.keys() != highest.keys()):
             if now > self._changed_at + c.BARGAIN_QUIET_S:
                 self._opened_at = now
-            self._given, self._changed_at = given, now
+            self._changed_at = now
             if now < self._opened_at + c.BARGAIN_S:
-                self.round_at = now + c.ROUND_S
-                self._answer(draft, highest, shared)
+                self._take_a_round(draft, highest, shared)
+            self._given = given
         is_open = now < min(self._opened_at + c.BARGAIN_S, self._changed_at + c.BARGAIN_QUIET_S)
         if is_open:
             offer(draft, self._found, may_move=now >= self._found_at + c.BARGAIN_QUIET_S / 3)
+            if now >= self._opened_at + c.BARGAIN_QUIET_S and not draft.is_settled:
+                _take_what_is_agreed(draft, self._found)
         for path in shared:
             path.proposed = (
                 self._found.get(path, path.target) if is_open else draft.layers_that_fit(path, draft.loads, path.target)
             )
         return is_open
 
+    def _at_stake(self, draft: Draft, highest: Mapping[Path, int]) -> dict[Path, int]:
+        """Returns the paths with the most to gain, or none if there are many and no layer matters much by itself."""
+        largest = set(foremost(highest))
+        reach = _within_reach(draft, {path: most for path, most in highest.items() if path in largest})
+        if sum([most > 1 for most in highest.values()]) <= c.FEW_STREAMS or any(path.proposed for path in reach):
+            return reach
+        steps = [high - low for path, most in reach.items() for low, high in pairwise(path.curve.utility[: most + 1])]
+        utility = sum([path.curve.utility[path.target] for path in paths_in(draft.groups)])
+        return reach if max(steps, default=0) > (1 - c.GOOD_ENOUGH) * utility else {}
+
+    def _take_a_round(self, draft: Draft, highest: Mapping[Path, int], shared: list[Path]) -> None:
+        """A slow processor rests for longer afterwards, and tries again then if the draft has run out of time."""
+        if self._found.keys() != highest.keys():
+            self._found, self._found_at = {path: path.target for path in highest}, draft.now
+        try:
+            self._answer(draft, highest, shared)
+        finally:
+            self._changed_at = draft.rested_at
+            self.round_at = max(draft.now + c.ROUND_S, self._changed_at)
+
     def _answer(self, draft: Draft, highest: Mapping[Path, int], shared: list[Path]) -> None:
-        values: Values = {path: values_of(path, most, path.facts.tolls) for path, most in highest.items()}
-        for path in shared:  # Every zone must break a tie between like streams in the same way.
-            favour = c.TIE_BREAK * crc32(path.facts.terms.name.encode()) / 2**32
-            values[path] = {n: value + favour * path.curve.utility[n] for n, value in values[path].items()}
-        found = better_layers(draft, values, c.MAX_BEAM)
+        values: Values = {path: _values_of(path, most, path in shared) for path, most in highest.items()}
+        running = [path for path in paths_in(draft.groups) if path.ceiling and any(draft.shares(path.route))]
+        lesser = [path for path in running if path.stake and path not in highest and is_searched(draft, path)]
+        width = max(min(c.TOLL_WORK // sum(highest.values()), c.MAX_TOLL_BEAM), c.HURRIED_BEAM)
+        packing = Packing(draft, values, width, lesser)
+        found = packing.better_layers((1, 0.5))
         if found != self._found:
             self._found, self._found_at = found, draft.now
-        for path in shared:
-            at_base, *others = [best_layers(draft, values | {path: {n: 0}}, c.TOLL_BEAM)[0] for n in values[path]]
-            _set_tolls(path, [at_base - value for value in others] + [math.inf] * (path.curve.top - highest[path]))
+        for path, losses in zip(shared, packing.losses_of_others(shared), strict=True):
+            tolls = [loss + _surcharge(path, layers) for layers, loss in enumerate(losses, 2)]
+            _set_tolls(path, tolls + [math.inf] * (path.curve.top - highest[path]))
+
+
+def is_searched(draft: Draft, path: Path) -> bool:
+    """Any other path keeps the layers that it has."""
+    return not path.scouts and draft.may_rise(path)
+
+
+def _take_what_is_agreed(draft: Draft, found: Mapping[Path, int]) -> None:
+    """Moves without the layers that are still in dispute, if that is a gain even so."""
+    agreed = {path: min(layers, path.ceiling) for path, layers in found.items()}
+    present = sum([path.curve.utility[path.target] for path in agreed])
+    if c.UNAGREED_ENOUGH * sum([path.curve.utility[layers] for path, layers in agreed.items()]) > present:
+        for path, layers in agreed.items():
+            draft.move(path, layers)
+
+
+def _values_of(path: Path, most: int, is_shared: bool) -> dict[int, float]:
+    """Every zone must break a tie between like streams in the same way, so their names favour some a little."""
+    favour = c.TIE_BREAK * crc32(path.facts.terms.name.encode()) / 2**32 if is_shared else 0
+    values = values_of(path, most, path.facts.tolls)
+    return {n: value + favour * path.curve.utility[n] - _surcharge(path, n) for n, value in values.items()}
+
+
+def _surcharge(path: Path, layers: int) -> float:
+    return c.SURCHARGE * (path.curve.utility[layers] - path.curve.utility[min(layers, path.advised)])
 
 
 def _within_reach(draft: Draft, highest: Mapping[Path, int]) -> dict[Path, int]:

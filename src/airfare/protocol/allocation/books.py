@@ -85,13 +85,13 @@ class Link:
         "vacated",
     )
 
-    def __init__(self, facts: LinkFacts) -> None:
+    def __init__(self, facts: LinkFacts, now: float) -> None:
         self.facts = facts
         self.kbps = 0.0
         self.cost = 0.0  # the airtime that one kbps takes: none while the link is down or unknown
         self.is_known = False  # whether its capacity and all its conflicts are
         self.kind = facts.is_owned, facts.is_seniors  # as of the present groups
-        self.readings = Readings()
+        self.readings = Readings(now)
         self.resumed_price = 0.0  # the saved price with which its streams last came back
         self.groups: list[Group] = []
         self.paths: dict[Path, None] = {}  # Dictionaries serve as sets, because their order is the same in every run.
@@ -101,6 +101,9 @@ class Link:
         self.stirred_at = -math.inf  # when an admitted stream last came or went
         self.vacated: dict[tuple[str, str], Vacancy] = {}  # by stream, oldest first
         self._certain = 0.0
+
+    def firm_kbps(self, now: float) -> float:
+        return self.readings.firm(now, self.stirred_at)
 
     def vacate(self, stream: tuple[str, str], vacancy: Vacancy) -> None:
         vacated, too_old = self.vacated, vacancy.left_at - VACATED_S
@@ -217,6 +220,7 @@ class Path:
         self.highest_price = math.inf  # in still air, the price at which its sender wants the layers found for it
         self.tolls: tuple[float, ...] = ()  # in a bargain, as in the next ruling
         self.proposed = 0  # in a bargain, the layers that this zone would give it
+        self.advised = MAX_LAYERS  # with no pool, the layers that are best for it as far as the nearest zones go
         self.agreed = 0  # the layers that a pool of zones has found for it
         self.is_inherited = False  # whether it has just come from an earlier steward, whose search may stand
         self.is_held_back = False  # whether this zone has no room for one more than those
@@ -247,6 +251,11 @@ class Path:
         """
         rent, own = self.facts.rent / 1000, self.route.price
         return 0 if self.proposed and self.facts.tolls else min(rent, own * RENT_RATIO)
+
+    @property
+    def stake(self) -> float:
+        """The utility of all the layers that its cap allows."""
+        return self.curve.utility[min(self.facts.top, self.curve.top)]
 
     @property
     def asks(self) -> bool:

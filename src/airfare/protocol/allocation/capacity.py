@@ -1,22 +1,35 @@
 """What a link's recent readings say about its next ones."""
 
+import heapq
 import math
 from collections import deque
 from collections.abc import Iterator
 from itertools import pairwise
 
-from airfare.protocol.allocation.constants import FADE_CLIP, FADE_MEMORY_S, FADING_RISES, HISTORY_S, SLIDE_GAP_S, WOBBLE
+from airfare.protocol.allocation.constants import (
+    FADE_CLIP,
+    FADE_MEMORY_S,
+    FADING_RISES,
+    FLOOR_GAPS,
+    FLOOR_S,
+    HISTORY_S,
+    LAST_FLOOR_S,
+    SLIDE_GAP_S,
+    WOBBLE,
+)
 
 
 class Readings:
     """The changes of one link's capacity, each with the time at which it happened."""
 
-    __slots__ = ("_changes", "_firm", "_squares", "calm_since")
+    __slots__ = ("_began_at", "_changes", "_firm", "_has_floor", "_squares", "calm_since")
 
-    def __init__(self) -> None:
+    def __init__(self, now: float = -math.inf) -> None:
+        self._began_at = now
         self._changes: deque[tuple[float, float]] = deque()
         self._squares = 0.0  # the decaying sum of the squared steps of ln(capacity), as of the last change
         self._firm = 0.0  # for its present wobble, once that has been asked for
+        self._has_floor = False  # whether the floor of that wobble has been estimated
         self.calm_since = -math.inf  # since when it has only wobbled
 
     def add(self, at: float, kbps: float, is_learned: bool = False) -> None:
@@ -31,7 +44,7 @@ class Readings:
             low, high = min(low, earlier), max(high, earlier)
             if high > WOBBLE * low * (1 + 1e-9):
                 if since != self.calm_since:
-                    self.calm_since, self._firm = since, 0
+                    self.calm_since, self._firm, self._has_floor = since, 0, False
                 break
             since = earlier_at
         changes.append((at, kbps))
@@ -60,9 +73,11 @@ class Readings:
             lowest, later = min(lowest, kbps), kbps
         return lowest
 
-    def firm(self, now: float) -> float:
-        """Returns a capacity that its present wobble cannot go below. It stands, so that layers need not change.
+    def firm(self, now: float, stirred_at: float = -math.inf) -> float:
+        """Returns a capacity that its present wobble should not go below. It stands, so that layers need not change.
 
+        At first that is the least that any wobble could reach. It rises once, to the floor that the readings show, if
+        that is soon enough after its streams were `stirred_at`. It falls back for good if a reading is under the floor.
         One small step is no wobble. A margin for it would cost two swaps of layers, and utility dips in each.
         """
         seen = list(self.since(max(self.calm_since, now - HISTORY_S)))
@@ -70,6 +85,10 @@ class Readings:
             return seen[0]
         if not max(seen) / WOBBLE**2 <= self._firm <= seen[0]:
             self._firm = min(max(seen) / WOBBLE, seen[0])
+        watched_since = max(self.calm_since, self._began_at)
+        if not self._has_floor and watched_since + FLOOR_S <= now < max(watched_since, stirred_at) + LAST_FLOOR_S:
+            lowest, second = heapq.nsmallest(2, seen)
+            self._firm, self._has_floor = max(self._firm, lowest - FLOOR_GAPS * (second - lowest)), True
         return self._firm
 
     def slide(self, start: float) -> float:

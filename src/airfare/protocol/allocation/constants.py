@@ -29,6 +29,11 @@ STOP_LAG_S = 1.7  # a steward hears of a stop within this time
 # Capacities
 WOBBLE = 1.02  # the optimum is promised while a link's highest capacity is within this factor of its lowest
 HISTORY_S = 20.0  # of readings. A wobble that has stopped is forgotten with 10 s of the promised 30 left
+FLOOR_S = 14.5  # the floor of a wobble is estimated once its readings cover this long,
+LAST_FLOOR_S = (
+    19.0  # unless the air has been still for this long, when a swap of layers could outlast the promised 30 s
+)
+FLOOR_GAPS = 40  # it is this many gaps between the two lowest readings under the lowest: too high once in 41 times
 STILL_S = 5.0  # the air is still after this long with the same streams and no more than a wobble
 FADE_CLIP = 0.1  # the bound on a step of ln(capacity). A larger step is a one-off, and does not predict fading
 FADE_MEMORY_S = 6.0  # the time over which the squares of those steps are averaged
@@ -91,6 +96,7 @@ SHORTLIST = 48  # between surveys, a large zone plans only for this many of the 
 SEARCH_WORK = 60_000  # the partial allocations that one pass may examine: about 0.1 s of a core
 MAX_BEAM = 150
 HURRIED_BEAM = 8  # once a slow processor has used up its slice of time
+SEARCH_DUTY = 0.08  # of a slow processor for bargains and searches, which is too little to make a steward overworked
 SEARCH_GAP_S = 3.0  # the least time between searches
 SEARCH_GAP_PER_LAYER_S = 0.02  # or this for each layer if that is less, since a small search is quick
 SETTLED_S = 22.0  # after this long in still air, the dip of a swap could outlast the promised 30 s
@@ -101,7 +107,7 @@ INHERITED_S = 12.0  # until this time, no price or swap takes them, since the ai
 KEPT_BONUS = 0.004  # the share of a stream's utility that changing its layer must gain
 
 # Pools of zones
-MAX_STATED_STREAMS = 100  # in one zone of a pool. Among more, no layer is large and prices do well enough
+MAX_STATED_STREAMS = 100  # in one zone of a pool. A zone with more states only those that it may bargain for
 MAX_STATED_GROUPS = 64  # that can fill up, without those that are never fuller than another
 UNAGREED_ENOUGH = 0.99  # the present layers stay if they have this share of the best utility
 AGREED_ENOUGH = 0.97  # or this share if they were agreed before, since a dip may by then break the promise
@@ -112,8 +118,13 @@ NARROW_BEAM = 24
 ROUNDING = 1e-13  # of a sum of airtimes
 
 # Bargains between zones
-MAX_BARGAINED_LAYERS = 48  # the upper layers that could fit in a zone. Each takes a search, which is 30 ms in all
-TOLL_BEAM = 16
+FEW_STREAMS = 16  # a zone with more than this that could rise leaves them to prices, unless one layer matters much
+BARGAINED_STREAMS = 32  # the most for which a zone bargains. The others of each route count as one stream,
+CROWD_OPTIONS = 32  # which has this many upper layers
+NEGLIGIBLE_STAKE = 0.05  # among more streams than that, so does any with this share of the largest one's utility
+TOLL_WORK = 4000  # the partial allocations that each of an answer's four passes may examine: about 20 ms in all
+MAX_TOLL_BEAM = 48
+SURCHARGE = 0.2  # the share of its utility that each zone adds to the toll of a layer that is beyond its advice
 TOLL_STEP = 0.004  # tolls are sent anew when one has moved by this share of the stream's top utility
 TOLL_DAMPING = 0.25  # the share of each move that a toll holds back, or two zones could overshoot in turns
 TIE_BREAK = 0.02  # the most by which a stream's name favours it, as a share of its utility

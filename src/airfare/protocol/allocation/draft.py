@@ -30,13 +30,12 @@ class Draft:
     ) -> None:
         self.clock, self.groups, self.may_rise = clock, groups, may_rise
         now = self.now = clock.now
+        self._began_s = clock.stopwatch()
         links = {link: None for group in groups for link in group.links}
         calm_since = max([max(link.stirred_at, link.readings.calm_since) for link in links])
         self.is_still, self.is_settled = now >= calm_since + c.STILL_S, now >= calm_since + c.SETTLED_S
         # In still air it plans for capacities that no wobble goes below, so that its layers can stay.
-        self._costs = {
-            link: 1 / link.readings.firm(now) if self.is_still and link.cost else link.cost for link in links
-        }
+        self._costs = {link: 1 / link.firm_kbps(now) if self.is_still and link.cost else link.cost for link in links}
         airtimes = {link: link.sums.planned * cost for link, cost in self._costs.items()}
         self.loads = [sum(map(airtimes.__getitem__, group.links)) for group in groups]
         self.limits = [MAX_LOAD - 5e-13 - margins.get(group, 0) for group in groups]
@@ -50,6 +49,12 @@ class Draft:
     def is_overdue(self) -> bool:
         """Whether a slow processor has spent so long on it that its cuts must go out as they are."""
         return self.clock.now > self.now + c.DRAFT_S
+
+    @property
+    def rested_at(self) -> float:
+        """When a steward that has spent so long on a search may begin the next."""
+        spent_s = max(self.clock.now - self.now, self.clock.stopwatch() - self._began_s)  # over steps, or within one
+        return self.now + min(spent_s, c.DRAFT_S) / c.SEARCH_DUTY
 
     def breathe(self) -> None:
         """Is for work that only improves the draft. It is given up once the steward's cuts have waited long enough."""

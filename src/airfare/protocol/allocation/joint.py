@@ -47,6 +47,12 @@ def solve(parts: Sequence[Part]) -> dict[int, Award]:
     return {each: Award(layers, zones[each]) for each, layers in chosen}
 
 
+def best_layers(statements: Sequence[Statement]) -> dict[int, int]:
+    """Returns the best layers of each demand, whatever it has now."""
+    problem = _problem(tuple(statements))
+    return dict(zip(problem.ids, problem.best, strict=True))
+
+
 class _Problem:
     """Its streams are numbered in the order of their ids, and an allocation is a list of their layers."""
 

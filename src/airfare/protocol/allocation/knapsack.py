@@ -5,9 +5,13 @@ of the airtime that they have used.
 """
 
 import math
-from collections.abc import Callable, Iterable, Sequence
-from operator import itemgetter
+from bisect import bisect
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from operator import itemgetter, sub
 from typing import NamedTuple, TypeAlias
+
+from airfare.protocol.allocation.constants import ROUNDING
+from airfare.protocol.worker import breathe
 
 
 class Option(NamedTuple):
@@ -47,7 +51,7 @@ def pack(
 
     It searches once with each scale of the prices, and asks for the beam's width before each item.
     """
-    order = sorted(range(len(items)), key=lambda place: items[place].size, reverse=True)
+    order = _largest_first(items)
     in_order = [items[place] for place in order]
     finished = [partial for scale in price_scales for partial in _beam(in_order, rooms, scale, width)]
     if not finished:
@@ -56,22 +60,76 @@ def pack(
     return best.value, [layers for _, layers in sorted(zip(order, best.layers, strict=True))]
 
 
+def values_beside(
+    items: Sequence[Item], rooms: Sequence[float], best: Sequence[int], asked: Iterable[int], width: Callable[[], int]
+) -> list[list[float]]:
+    """Returns, for each option of the items at the `asked` places, the highest value that the others have beside it.
+
+    One search runs from the largest item and one from the smallest, and the two are joined at each item. So the work
+    grows only in step with the items and their options. Both keep the `best` layers that are known, however narrow.
+    """
+    order = _largest_first(items)
+    ahead = dict(zip(order, _beams_before([(items[n], best[n]) for n in order], rooms, width), strict=False))
+    order.reverse()
+    behind = dict(zip(order, _beams_before([(items[n], best[n]) for n in order], rooms, width), strict=False))
+    return [_join(items[place], ahead[place], behind[place], rooms) for place in asked]
+
+
+def _largest_first(items: Sequence[Item]) -> list[int]:
+    return sorted(range(len(items)), key=lambda place: items[place].size, reverse=True)
+
+
+def _beams_before(
+    items: list[tuple[Item, int]], rooms: Sequence[float], width: Callable[[], int]
+) -> Iterator[list[_Partial]]:
+    """Yields the partial allocations that lead up to each item, best first. One has the layers given with the items."""
+    beam = known = least = [_Partial(0, 0, 0, rooms, ())]
+    for item, layers in items:
+        yield sorted(beam, key=itemgetter(1), reverse=True)
+        known = _grow(known, item._replace(options=[each for each in item.options if each.layers == layers]), 1, 1)
+        least = _grow(least, item._replace(options=item.options[:1]), 1, 1)
+        beam = list({each.layers: each for each in (*_grow(beam, item, 1, width()), *known, *least)}.values())
+
+
+def _join(item: Item, ahead: list[_Partial], behind: list[_Partial], rooms: Sequence[float]) -> list[float]:
+    needs = [each.kbps for each in item.options]
+    values = [-math.inf] * len(needs)
+    for first in ahead:
+        breathe()
+        taken = [room - left - ROUNDING for room, left in zip(rooms, first.rooms, strict=True)]
+        for second in behind:
+            if (value := first.value + second.value) <= values[-1]:
+                break
+            if min(left := list(map(sub, second.rooms, taken))) >= 0:
+                fitting = bisect(needs, min([left[place] / share for place, share in item.shares]))
+                while fitting and values[fitting - 1] < value:
+                    fitting -= 1
+                    values[fitting] = value
+    return values
+
+
 def _beam(items: list[Item], rooms: Sequence[float], price_scale: float, width: Callable[[], int]) -> list[_Partial]:
     beam = [_Partial(0, 0, 0, rooms, ())]
-    for options, shares, price in items:
-        size = price or max([share for _, share in shares])
-        steps = [(each.kbps, each.value - price_scale * price * each.kbps, each) for each in options]
-        grown: list[_Step] = []
-        for partial in beam:
-            score, _, used, left, _ = partial
-            room = max(min([left[place] / share for place, share in shares]), 0)
-            grown += [(score + gain, used + size * kbps, partial, each) for kbps, gain, each in steps if kbps <= room]
-        beam = []
-        for score, used, partial, (layers, kbps, value) in _select(grown, width()):
-            left = list(partial.rooms)
-            for place, share in shares:
-                left[place] -= kbps * share
-            beam.append(_Partial(score, partial.value + value, used, left, (*partial.layers, layers)))
+    for item in items:
+        beam = _grow(beam, item, price_scale, width())
+    return beam
+
+
+def _grow(beam: list[_Partial], item: Item, price_scale: float, width: int) -> list[_Partial]:
+    options, shares, price = item
+    size = price or max([share for _, share in shares])
+    steps = [(each.kbps, each.value - price_scale * price * each.kbps, each) for each in options]
+    grown: list[_Step] = []
+    for partial in beam:
+        score, _, used, left, _ = partial
+        room = max(min([left[place] / share for place, share in shares]), 0)
+        grown += [(score + gain, used + size * kbps, partial, each) for kbps, gain, each in steps if kbps <= room]
+    beam = []
+    for score, used, partial, (layers, kbps, value) in _select(grown, width):
+        left = list(partial.rooms)
+        for place, share in shares:
+            left[place] -= kbps * share
+        beam.append(_Partial(score, partial.value + value, used, left, (*partial.layers, layers)))
     return beam
 
 

@@ -17,6 +17,7 @@ from airfare.protocol.allocation import constants as c
 from airfare.protocol.allocation import prices
 from airfare.protocol.allocation.agreement import Agreement
 from airfare.protocol.allocation.books import Group, Path, Room, paths_in
+from airfare.protocol.allocation.crowd import foremost
 from airfare.protocol.allocation.draft import Draft, OverdueError
 from airfare.protocol.allocation.households import level_households
 from airfare.protocol.allocation.overloads import Orders
@@ -222,6 +223,7 @@ class Sharing:
             self._adopt(draft)
             if len(self._shortlist) > 4 * c.SHORTLIST:
                 self._shortlist = dict.fromkeys(_nearest_the_margin(draft.paths))
+                self._shortlist |= dict.fromkeys(foremost(draft.paths) if draft.is_still else ())
 
     def thin(self, orders: Orders) -> None:
         thinned = thinned_layers(self._zone.clock, orders, self._thinned)

@@ -14,6 +14,7 @@ from msgspec import Meta
 from airfare.model.ladder import MAX_KBPS, MAX_LAYERS, MIN_KBPS
 from airfare.protocol.allocation import constants as c
 from airfare.protocol.allocation.books import Link, Path
+from airfare.protocol.allocation.crowd import foremost
 from airfare.protocol.allocation.households import is_a_gates
 from airfare.protocol.allocation.zone import Zone
 from airfare.protocol.constants import MAX_LOAD
@@ -48,6 +49,7 @@ class Constraint(NamedTuple):
 class Statement(Value, frozen=True):
     demands: Annotated[tuple[Demand, ...], Meta(max_length=c.MAX_STATED_STREAMS)]
     constraints: Annotated[tuple[Constraint, ...], Meta(max_length=c.MAX_STATED_GROUPS)]
+    binds: bool = True  # whether the zone would carry out a solution. Otherwise the statement serves only for advice
 
     def __post_init__(self) -> None:
         if any(len(each.shares) != len(self.demands) for each in self.constraints):
@@ -60,10 +62,17 @@ def id_of(path: Path) -> int:
 
 
 def state(zone: Zone, may_rise: Callable[[Path], bool]) -> Statement | None:
-    """Returns None for a zone that is too large for a pool, or that has a gate's streams, which borrow what is left."""
+    """It does not bind a zone with too many streams to state, or with a gate's, whose grants are made equal.
+
+    Returns None for a zone that has too many groups, or a crowd of streams among which none stand out.
+    """
     paths = [path for path in zone.paths.values() if path.facts.standing and (path.ceiling or path.kept)]
-    if len(paths) > c.MAX_STATED_STREAMS or any(map(is_a_gates, paths)):
-        return None
+    unstated: list[Path] = []
+    if len(paths) > c.MAX_STATED_STREAMS:
+        stated = dict.fromkeys(foremost(paths))
+        paths, unstated = list(stated), [path for path in paths if path not in stated]
+        if sum([path.stake for path in unstated]) >= sum([path.stake for path in paths]):
+            return None
     links: defaultdict[int, dict[Link, None]] = defaultdict(dict)
     by_id: dict[int, Demand] = {}
     for path in sorted(paths, key=lambda path: (id_of(path), path.ceiling)):  # A flow's leftovers are a path too.
@@ -73,12 +82,13 @@ def state(zone: Zone, may_rise: Callable[[Path], bool]) -> Statement | None:
     demands = list(by_id.values())
     upper_kbps = [each.rates[each.most - 1] - each.rates[0] for each in demands]
     tightest: list[Constraint] = []
-    for new in _constraints(zone, {demand: links[demand.id] for demand in demands}):
+    for new in _constraints(zone, {demand: links[demand.id] for demand in demands}, unstated):
         breathe()
         may_fill = sum([kbps * share for kbps, share in zip(upper_kbps, new.shares, strict=True)]) > new.room
         if may_fill and not any(_implies(old, new) for old in tightest):
             tightest = [*[old for old in tightest if not _implies(new, old)], new]
-    return Statement(tuple(demands), tuple(sorted(tightest))) if len(tightest) <= c.MAX_STATED_GROUPS else None
+    binds = not (unstated or any(map(is_a_gates, paths)))
+    return Statement(tuple(demands), tuple(sorted(tightest)), binds) if len(tightest) <= c.MAX_STATED_GROUPS else None
 
 
 def _demand(path: Path, may_rise: Callable[[Path], bool]) -> Demand:
@@ -88,9 +98,13 @@ def _demand(path: Path, may_rise: Callable[[Path], bool]) -> Demand:
     return Demand(id_of(path), tuple(map(float, terms.rates)), terms.slopes, max(most, 1), path.ceiling > 0)
 
 
-def _constraints(zone: Zone, routes: Mapping[Demand, Iterable[Link]]) -> list[Constraint]:
+def _constraints(zone: Zone, routes: Mapping[Demand, Iterable[Link]], unstated: list[Path]) -> list[Constraint]:
     """Returns one for each group at capacities that no wobble goes below, and another for any ceiling of its radios."""
-    firm = {link: link.readings.firm(zone.clock.now) for link in zone.links.values() if link.cost}
+    firm = {link: link.firm_kbps(zone.clock.now) for link in zone.links.values() if link.cost}
+    unstated_kbps: defaultdict[Link, float] = defaultdict(float)
+    for path in unstated:
+        for link in path.route.links:
+            unstated_kbps[link] += path.curve.kbps[1]
     constraints = []
     for group in zone.groups:
         breathe()
@@ -99,6 +113,7 @@ def _constraints(zone: Zone, routes: Mapping[Demand, Iterable[Link]]) -> list[Co
         for limit, kbps in (MAX_LOAD - 5e-13, capacities), (1, ceilings):
             shares = tuple([sum([1 / kbps[link] for link in its if link in kbps], 0.0) for its in routes.values()])
             bases = sum([share * demand.rates[0] for share, demand in zip(shares, routes, strict=True)])
+            bases += sum([unstated_kbps[link] / kbps[link] for link in kbps])
             constraints.append(Constraint(max(limit - bases, 0.0), shares))
     return constraints
 

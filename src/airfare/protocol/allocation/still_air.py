@@ -3,7 +3,7 @@
 import math
 
 from airfare.protocol.allocation import constants as c
-from airfare.protocol.allocation.bargain import Bargain
+from airfare.protocol.allocation.bargain import Bargain, is_searched
 from airfare.protocol.allocation.books import Path
 from airfare.protocol.allocation.draft import Draft
 from airfare.protocol.allocation.policy import Policy
@@ -18,7 +18,7 @@ class StillAir:
         self._searched: object = None  # what the last search was given
 
     def plan(self, draft: Draft) -> None:
-        highest = {path: _highest(path) for path in draft.paths if not path.scouts and draft.may_rise(path)}
+        highest = {path: _highest(path) for path in draft.paths if is_searched(draft, path)}
         if not self.bargain.step(draft, highest):
             self._policy.plan(draft)
             given = {
@@ -28,8 +28,11 @@ class StillAir:
             problem = given, draft.limits, draft.excess(draft.groups) > 0
             if draft.now >= self._search_at and problem != self._searched:
                 gap_s = min(c.SEARCH_GAP_PER_LAYER_S * sum(highest.values()), c.SEARCH_GAP_S)
-                self._searched, self._search_at = problem, draft.now + gap_s
-                search(draft, highest)
+                try:
+                    search(draft, highest)
+                finally:
+                    self._search_at = max(draft.now + gap_s, draft.rested_at)
+                self._searched = problem
 
 
 def _highest(path: Path) -> int:

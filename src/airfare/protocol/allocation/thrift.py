@@ -27,6 +27,7 @@ class ThriftySharing(Sharing):
     """Unless `is_thrifty` is set, it is the ordinary `Sharing`, which also makes any cut that is still needed."""
 
     is_thrifty = False
+    _is_short = False  # whether the steward or a neighbour is overworked
     is_overworked = False  # whether it is the steward itself that is short of time
     _counted = _coming = 0  # the paths at the last survey, and how many more are expected from their growth
     _place = 0  # of the next path to be brought up to date
@@ -36,13 +37,24 @@ class ThriftySharing(Sharing):
         self._refreshed: dict[Path, None] = {}  # the paths that the last survey has picked to be brought up to date
         self._donors: list[Path] = []  # the paths that have more than is worth its price, with the furthest last
 
-    def set_thrift(self, is_thrifty: bool) -> None:
+    def set_thrift(self, is_short: bool) -> None:
+        self._is_short = is_short
+        is_crowded = len(self._zone.paths) > c.MAX_STATED_STREAMS
+        self.agreement.is_possible = self._policy.searches and not (is_short and is_crowded)
+        self._review_thrift()
+
+    def classify(self) -> dict[Path, None]:
+        self._review_thrift()
+        return super().classify()
+
+    def _review_thrift(self) -> None:
+        """Once a pool has agreed, no layer changes at all, which no thrifty plan could better."""
+        is_thrifty = self._is_short and not self.agreement.stands
         if self.is_thrifty and not is_thrifty:
             self._zone.changed |= dict.fromkeys(self._zone.paths.values())
             for group in self._zone.groups:
                 group.headroom = 0
         self.is_thrifty = is_thrifty
-        self.agreement.is_possible = self._policy.searches and not is_thrifty
 
     def may_put_off(self, path: Path, ruling: Ruling) -> bool:
         """Whether a ruling only advises a running stream of a price, or of layers that it could have."""

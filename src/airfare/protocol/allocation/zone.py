@@ -43,7 +43,7 @@ class Zone:
     def set_link(self, facts: LinkFacts, changed_at: float) -> Link:
         link = self.links.get(facts)
         if link is None or link.kind != (facts.is_owned, facts.is_seniors):
-            link = self.links[facts] = link or Link(facts)
+            link = self.links[facts] = link or Link(facts, self.clock.now)
             link.kind, self.must_regroup = (facts.is_owned, facts.is_seniors), True
         if facts.kbps and facts.kbps != link.kbps:
             link.readings.add(changed_at, facts.kbps, is_learned=facts.guess_kbps is not None)

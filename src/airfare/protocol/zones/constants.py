@@ -93,6 +93,7 @@ NEWS_GROUPS_BYTES = 860  # for a link's fullest groups, which is what a letter h
 MAX_POOL_ZONES = 24  # the work and the mail of each steward grow with this
 POOL_GAP_S = 0.1  # the least time between a steward's reviews of its pool, so that bulletins travel together
 RESTATE_S = 0.5  # the same if nothing but a plan has happened since
+ADVICE_S = 1.0  # with no pool, a steward solves what it has once no bulletin has changed for this long
 BORDERS_S = 1.0  # a relay reports its zones this long after they have changed, since they often change again
 MAX_BORDERS = 32  # of those zones
 FIRST_BULLETIN_S = 10.0  # a new steward's bulletin comes within this time, if its air is still

@@ -5,7 +5,7 @@ the others, as a link-state protocol does. It lists the zone's neighbours and, w
 the problem. The pool is the zones that those lists lead to, so the bulletin of a dead steward soon counts for nothing.
 
 A steward that has every part solves the joint problem, and gives its own streams those layers. Until then, or if the
-pool is too large, it plans as usual. A solution sets only targets, so a stale one cannot overload a group.
+pool is too large, it bargains. A solution sets only targets, so a stale one cannot overload a group.
 """
 
 import math
@@ -24,6 +24,7 @@ from airfare.protocol.clock import Alarm, Clock
 from airfare.protocol.encoding import Count, Value, encode
 from airfare.protocol.worker import Worker
 from airfare.protocol.zones import constants as c
+from airfare.protocol.zones.advice import Adviser
 from airfare.protocol.zones.courier import PageWriter
 from airfare.protocol.zones.messages import Borders, Page
 from airfare.protocol.zones.roll import Member
@@ -67,8 +68,10 @@ class Pool:
         self._solver = Worker(clock)  # which is not the steward's own, so that no cut waits for it
         self._review_alarm = Alarm(clock, lambda: allocator.worker.decide(self._review))
         self._solve_alarm = Alarm(clock, lambda: self._solver.decide(self._solve))
+        self._adviser = Adviser(clock, allocator, self._solver)
 
     def close(self) -> None:
+        self._adviser.close()
         self._review_alarm.cancel()
         self._solve_alarm.cancel()
         self._solver.close()
@@ -133,15 +136,17 @@ class Pool:
         if not (takes_part or (own and own.bulletin.part)):
             return
         zones = self._zones()
-        is_small = len(zones) <= c.MAX_POOL_ZONES
-        self._publish(self._own_part() if takes_part and is_small else None)
+        self._publish(self._own_part() if takes_part else None)
         self._pass_on(zones)
         parts = [part for zone in sorted(zones) if (issue := self._issues.get(zone)) and (part := issue.bulletin.part)]
-        if len(parts) == len(zones):
+        if len(zones) > c.MAX_POOL_ZONES or not all(part.statement.binds for part in parts):
+            self._give([])
+        elif len(parts) == len(zones):
             self._awaited_until = math.inf
             self._give(parts)
         elif not self._awaits_a_successor(zones, parts):
             self._give([])
+        self._adviser.consider(parts if takes_part and self._agreement.needs_advice and not self._given else [])
 
     def _awaits_a_successor(self, zones: list[int], parts: list[joint.Part]) -> bool:
         """A solution stands for a while if all that is missing is the first bulletin of a new steward."""
