@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from airfare.model.stream import Borrowing, Packets
+from airfare.model.stream import Borrowing, Grant, Packets, State, Stream
 from airfare.protocol.ports import Crossing
 from airfare.radio.linux.datapath.htb import Counts
 from airfare.radio.linux.shaping.carried import CarriedStreams
@@ -243,3 +243,11 @@ def test_a_download_with_a_weight_under_1_has_a_shorter_turn_than_others():
     assert 4 * classes.tree[light].quantum == classes.tree[usual].quantum
     classes.change(shapers, [light], Loans())
     assert classes.tree[usual].quantum == FRAME_BYTES
+
+
+@pytest.mark.parametrize(("mac", "source"), [(b"camera", "fd64::2/128"), (b"", "None")], ids=["on the LAN", "routed"])
+def test_an_ipv6_senders_own_address_has_its_grant_from_any_mac_address(mac, source):
+    limits, news = Limits(), Stream("news", "fd00::2", ((500, 50.0),), 0, port=5004, asked_from="fd64::2")
+    limits.grant(news, Grant("news", (1, 1), State.ACTIVE, 500))
+    limits.note_entrances({"fd64::2": "lan"}, {"fd64::2": mac})
+    assert [str(flow.source) for flow, rule in limits.plan().rules.items() if rule.number and not flow.mac] == [source]

@@ -1,13 +1,17 @@
 """Real relays: a stream stalls while a firewall on its path drops all of its packets."""
 
 import contextlib
+import socket
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from airfare.client import Sender
+from airfare.model.marks import ADAPTIVE_MARK
 from airfare.model.stream import State
 from airfare.protocol.ports import RouteQuery
+from airfare.radio.linux.drops import Drops
 from airfare.radio.linux.kernel import Kernel
 from tests.radio.linux.roofs import PATIENCE_S, PORT, start, stream, udp_socket
 from tests.radio.linux.test_enforcer import V4, V6, applied, bench, matched, session
@@ -78,6 +82,7 @@ def test_nat_that_changes_a_streams_source_port_is_no_drop(bench):
         await applied(enforcer)
         with udp_socket(bench.here, V4) as out:
             out.bind(("", 8000))
+            out.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, ADAPTIVE_MARK << 2)
             for _ in range(10):
                 out.sendto(bytes(1200), (V4, 9))
         await enforcer.drops.read(), await enforcer.drops.read()
@@ -85,4 +90,22 @@ def test_nat_that_changes_a_streams_source_port_is_no_drop(bench):
             assert not enforcer.drops.include(RouteQuery(V4, None, ours.stream.packets), kernel)
 
     wall(bench.here, "postrouting priority srcnat", "udp sport 8000 masquerade to :80", "nat")
+    bench.run(story)
+
+
+def test_a_stream_that_has_just_been_dropped_is_tried_again_within_seconds(bench, monkeypatch):
+    async def story(enforcer):
+        enforcer.resume([session(4000)])
+        await applied(enforcer)
+        drops, found = Drops(enforcer.drops._table), []  # The enforcer's own also forgets at news of rules.
+        for traffic in [bench.traffic()] * 5:
+            with contextlib.suppress(PermissionError):
+                traffic.send(0)
+        for now in 0, 0.5, 5, 7, 7.5:
+            monkeypatch.setattr("airfare.radio.linux.drops.time", SimpleNamespace(monotonic=lambda now=now: now))
+            await drops.read()
+            found.append(bool(drops))
+        assert found == [True] * 4 + [False]
+
+    wall(bench.here, "output priority 0", "udp dport 5000 drop")
     bench.run(story)

@@ -3,11 +3,12 @@
 A chain before the firewall notes a stream's packet in a set, and a chain after it takes the note away. So a note that
 lasts means that none has passed since, whatever the rule. The stream then has no route here, and stalls.
 
-A stalled sender may send nothing that could pass. So a note also ends when nftables' rules change, or after `RETRY_S`.
+A stalled sender may send nothing that could pass. So a note also ends when nftables' rules change, or after a while.
 """
 
 import logging
 import socket
+import time
 from ipaddress import ip_address
 from itertools import product
 from typing import NamedTuple
@@ -28,6 +29,7 @@ log = logging.getLogger(__name__)
 READ_S = 0.5
 PASSED_MS = 700  # for which a packet that has passed keeps its stream from being noted
 RETRY_S = 30
+EARLY_RETRIES_S = 6, 13, 20  # after a stream is first dropped, since many blocks are brief
 LEAST_PACKETS = 3  # in a note
 MAX_NOTES = 1024  # in each set, to bound the work of a reading
 BEFORE, AFTER = -99, 90  # The chains' priorities. No NAT runs between them, so both see the same addresses and ports.
@@ -84,6 +86,8 @@ class Drops:
         self._table = table
         self._noted: set[_Flow] = set()  # at the last reading
         self._dropped: set[_Flow] = set()  # at the last two
+        self._dropped_at: dict[_Flow, float] = {}  # when each last was, if that is recent
+        self._retries: list[float] = []
 
     def __bool__(self) -> bool:
         return bool(self._noted)
@@ -98,12 +102,19 @@ class Drops:
                 continue
             noted |= {_flow_of(each.key, version, side) for each in notes if each.packets >= LEAST_PACKETS}
         before, self._dropped, self._noted = self._dropped, noted & self._noted, noted
-        if new := next(iter(self._dropped - before), None):
+        now = time.monotonic()
+        recent = {flow: at for flow, at in self._dropped_at.items() if now - at < RETRY_S}
+        self._dropped_at = recent | dict.fromkeys(self._dropped, now)
+        if new := next(iter(self._dropped - recent.keys()), None):
             log.warning("the firewall drops a stream's packets to %s (%s %s %s)", *new[:4])
+            self._retries = self._retries[:1] + [now + each for each in EARLY_RETRIES_S]
+        if self._retries and now >= self._retries[0]:
+            del self._retries[0]
+            await self.forget()
         return self._dropped != before
 
     async def forget(self) -> None:
-        """The firewall has changed, so the streams may try again."""
+        """Lets the streams try again."""
         for version, side in product(HEADERS, _KINDS) if self._dropped else ():
             await self._table.renew(_notes(version, side))
 

@@ -47,18 +47,21 @@ def find_entrances(senders: Iterable[str], mesh: Container[str]) -> dict[str, st
 
 
 def find_macs(senders: Iterable[str]) -> dict[str, bytes]:
-    """Of those whose frames this machine has seen. For a sender behind a router, it is the router's."""
+    """It is empty for a sender behind a router, since a router may send from another address than it receives at."""
     with contextlib.closing(Kernel()) as kernel:
-        return {sender: mac for sender in senders if len(mac := _mac_of(kernel, sender)) == MAC_BYTES}
+        return {sender: mac for sender in senders if (mac := _mac_of(kernel, sender)) is not None}
 
 
-def _mac_of(kernel: Kernel, sender: str) -> bytes:
+def _mac_of(kernel: Kernel, sender: str) -> bytes | None:
     with contextlib.suppress(OSError, ValueError):
         host, _, interface = sender.partition("%")
         address = ip_address(host)
-        if way := KernelRoute(socket.if_nametoindex(interface), None) if interface else kernel.route(address):
-            return kernel.mac_of(KernelRoute(way.interface, way.gateway or address))
-    return b""
+        way = KernelRoute(socket.if_nametoindex(interface), None) if interface else kernel.route(address)
+        if way and way.gateway:
+            return b""
+        if way and len(mac := kernel.mac_of(KernelRoute(way.interface, address))) == MAC_BYTES:
+            return mac
+    return None
 
 
 def way_to(kernel: Kernel, sender: str) -> str | None:
