@@ -11,6 +11,5 @@
 **The cost.** A machine with two interfaces on one LAN must send from the interface or the address that it asked by, or give `?source=`.
 
 **What is left.** A tunnel has no MAC address, and none is used for a sender behind a router. After a reboot the rule names only the interface until the sender has called again.
-An old address still counts. Tying it to its first MAC address would silently take the grant from a camera that is replaced at that address.
 
 **The test.** `test_another_machine_on_an_ipv6_senders_lan_cannot_use_its_grant`.

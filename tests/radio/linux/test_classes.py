@@ -251,3 +251,17 @@ def test_an_ipv6_senders_own_address_has_its_grant_from_any_mac_address(mac, sou
     limits.grant(news, Grant("news", (1, 1), State.ACTIVE, 500))
     limits.note_entrances({"fd64::2": "lan"}, {"fd64::2": mac})
     assert [str(flow.source) for flow, rule in limits.plan().rules.items() if rule.number and not flow.mac] == [source]
+
+
+FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its memory says who had the address")
+
+
+@pytest.mark.parametrize("holders", [(b"camera", b"others"), pytest.param((b"others",), marks=FORGOTTEN)])
+def test_whoever_gets_a_senders_old_address_does_not_get_its_grant(holders):
+    limits, old, new = Limits(), "10.64.1.2", "10.64.1.3"
+    news = Stream("news", "10.0.0.2", ((500, 50.0),), 0, port=5004, asked_from=old, repeated_from=(new,))
+    limits.grant(news, Grant("news", (1, 1), State.ACTIVE, 500))
+    for holder in *holders, b"camera":
+        limits.note_entrances({old: "lan", new: "lan"}, {old: holder, new: b"camera"})
+        granted = {str(flow.source[0]) for flow, rule in limits.plan().rules.items() if rule.number}
+        assert granted == ({old, new} if holder == b"camera" else {new})

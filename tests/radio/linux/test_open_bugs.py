@@ -2,12 +2,10 @@
 
 import pytest
 
-from airfare.model.stream import Grant, State, Stream
 from airfare.radio.linux.datapath.htb import ByteFifo
 from airfare.radio.linux.drops import watching_rules
 from airfare.radio.linux.shaping.classes import PLANS, STREAMS, Classes, Shaper
 from airfare.radio.linux.shaping.lending import Loans
-from airfare.radio.linux.shaping.limits import Limits
 from tests.radio.linux.roofs import at_the_top
 
 
@@ -27,16 +25,6 @@ def test_a_grant_says_so_if_it_ends_at_a_relay_that_does_not_list_its_onward_int
             assert sender.grant.tail
 
     roofs.play("a", story)
-
-
-@open_bug("each address that has sent the start stays a sender, since one machine may use several")
-def test_whoever_gets_a_senders_old_address_does_not_get_its_grant():
-    limits, camera, stranger, old, new = Limits(), b"camera", b"others", "10.64.1.2", "10.64.1.3"
-    news = Stream("news", "10.0.0.2", ((500, 50.0),), 0, port=5004, asked_from=old, repeated_from=(new,))
-    limits.grant(news, Grant("news", (1, 1), State.ACTIVE, 500))
-    for holder in camera, stranger:
-        limits.note_entrances({old: "lan", new: "lan"}, {old: holder, new: camera})
-    assert all(flow.mac == camera for flow in limits.plan().rules if str(flow.source) == f"{old}/32")
 
 
 @open_bug("headers are taken to add 6%")
