@@ -115,6 +115,20 @@ def test_an_operators_stop_outlasts_a_restart_of_the_gate(monkeypatch, home, is_
     play(monkeypatch, home, after)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the relay remembers a stop for ten minutes")
+def test_a_stop_outlasts_a_restart_of_the_gate_after_its_relay_has_forgotten_it(monkeypatch, home):
+    async def before(table):
+        await home.stop(await next_stream(home, table, Borrowing.FIRST))
+
+    async def after(table):
+        home.report, home.ended, table.busy = GateReport(), {}, {FARM}
+        await until(lambda: home.running or Reason.STOPPED in home.report.unmanaged, "a verdict", 10)
+        assert not home.running
+
+    play(monkeypatch, home, before)
+    play(monkeypatch, home, after)
+
+
 def listed(suffix, ended_s=None, **how):
     stream = Stream(f"gate {FARM.prefix} {suffix}", "10.64.7.1", ((1, 1),), 0, match=FARM.match(Borrowing.FIRST))
     grant = Grant(stream.name, (1, 1), State.ACTIVE if ended_s is None else State.STOPPED, **how)

@@ -1,12 +1,23 @@
 """The routers' open bugs that have no place beside a passing test. See docs/known-issues.md."""
 
+import contextlib
+
 import pytest
 
+from airfare.radio.capacity.estimator import LENT_CUTS
+from airfare.radio.capacity.health import Strain
+from airfare.radio.capacity.pressure import Pressure
+from airfare.radio.linux.datapath.detour import lease_of
 from airfare.radio.linux.datapath.htb import ByteFifo
-from airfare.radio.linux.drops import watching_rules
-from airfare.radio.linux.shaping.classes import PLANS, STREAMS, Classes, Shaper
+from airfare.radio.linux.shaping.classes import OPEN, PLANS, STREAMS, Classes, Shaper, class_id
 from airfare.radio.linux.shaping.lending import Loans
+from airfare.radio.linux.shaping.throttle import Throttle
+from tests.gate.test_firewall import send_ten
 from tests.radio.linux.roofs import at_the_top
+from tests.radio.linux.test_drops import wall
+from tests.radio.linux.test_enforcer import applied, bench, matched, session
+
+__all__ = ["bench"]
 
 
 def open_bug(reason):
@@ -42,6 +53,46 @@ def test_a_listed_household_with_a_weight_under_1_sends_no_more_than_its_turn():
     assert isinstance(light.leaf, ByteFifo) and light.leaf.splits_above_bytes < 2 * light.quantum
 
 
+@pytest.mark.realtime
 @open_bug("destination NAT may change a packet's address after that, so its note would never be taken away")
-def test_a_firewall_that_drops_before_routing_is_watched():
-    assert any(chain.hook.startswith("prerouting") for chain in watching_rules().chains.values())
+def test_a_drop_before_destination_nat_is_noticed(bench):
+    async def story(enforcer):
+        enforcer.resume([session(4000)])
+        await applied(enforcer)
+        for traffic in [bench.traffic()] * 10:
+            with contextlib.suppress(PermissionError):
+                traffic.send(0)
+        await enforcer.drops.read()
+        assert enforcer.drops
+
+    wall(bench.here, "output priority raw", "udp dport 5000 drop")
+    bench.run(story)
+
+
+@pytest.mark.realtime
+@open_bug("without the rules no packet can be told from another, and a dead relay must slow nobody")
+def test_a_cap_holds_between_a_flush_of_the_firewall_and_the_relays_next_turn(bench):
+    async def story(enforcer):
+        enforcer.resume([matched("capped", 500, protocol="udp")])
+        await applied(enforcer)
+        await send_ten(traffic := bench.traffic())
+        before = bench.sent_bytes(class_id(OPEN))
+        bench.here.run("nft flush ruleset")
+        for _ in range(10):
+            traffic.send(0)
+        assert bench.sent_bytes(class_id(OPEN)) < before + 10_000
+
+    bench.run(story)
+
+
+@open_bug("a saved lease begins anew when it is loaded")
+def test_a_saved_detour_diverts_nothing_while_no_relay_runs():
+    assert not lease_of(["lo"]).elements
+
+
+@open_bug("a throttle cuts deeper than a lender")
+def test_other_traffic_gives_up_no_more_than_a_borrower_when_the_air_queues():
+    throttle = Throttle()
+    throttle.note(Pressure.CONGESTED, 20_000)
+    throttle.step(0, 10_000)
+    assert throttle.kbps >= LENT_CUTS[Strain.CONGESTED] * 10_000
