@@ -7,3 +7,5 @@
 **Fix.** It rises by 30% with each heartbeat that has met no queue, and falls back with one that has.
 
 **Test.** `tests/client/test_feed.py`.
+
+**What a second tester found.** Behind 256 kbps the quickening overshot, and every new connection did so again. Only the first paced connection quickens now. Behind 64 kbps, 500 streams never settle, as before.

@@ -7,3 +7,5 @@
 **Fix.** No older heartbeat renews it.
 
 **Test.** `tests/client/test_feed.py`.
+
+**What a second tester found.** At a round trip of 0.6 s, retransmissions then stalled a sender three times a minute. So old heartbeats renew the rate until they have been old for 1.5 s. A cut in that time can still be 0.2 s late.

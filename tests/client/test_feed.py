@@ -62,6 +62,7 @@ def play(monkeypatch):
             await story(home, client)
 
     monkeypatch.setattr("airfare.client.feed.QUIET_S", HOUR_S)
+    monkeypatch.setattr("airfare.client.feed.STANDING_S", HOUR_S)
     return lambda story: asyncio.run(run(story))
 
 
@@ -224,15 +225,19 @@ def test_subscriptions_come_more_slowly_after_a_burst_of_them_has_held_up_the_he
     play(story)
 
 
-@pytest.mark.parametrize(("queue_s", "is_quicker"), [(0, True), (0.2, False)])
-def test_paced_subscriptions_quicken_for_as_long_as_heartbeats_meet_no_queue(queue_s, is_quicker):
+@pytest.mark.parametrize(("failures", "queue_s", "is_quicker"), [(1, 0, True), (1, 0.2, False), (2, 0, False)])
+def test_paced_subscriptions_quicken_for_as_long_as_heartbeats_meet_no_queue(failures, queue_s, is_quicker):
     async def story():
-        connection = Connection(asyncio.Event().wait, Pauses(), after_failure=False, pace=Pace(20, 700))
-        for n in range(700):
-            connection.join(Subscription(str(n)), Refresh(str(n)))
+        pace = Pace()
+        for _ in range(failures + 1):
+            connection = Connection(asyncio.Event().wait, Pauses(), after_failure=False, pace=pace)
+            for n in range(700):
+                connection.join(Subscription(str(n)), Refresh(str(n)))
+            connection._follows.extend([math.inf] * 50)
+            connection._choose_next_pace(went_quiet=True)
+            pace = connection.next_pace
         for beat in range(10):
             connection._fit_pace(Bulletin(alive=True, open_s=0.3 * beat), 0.3 * beat + queue_s * (beat > 5))
-        connection.task.cancel()
         return len(connection._next_changes())
 
     assert (asyncio.run(story()) > 20) == is_quicker
@@ -242,6 +247,7 @@ def test_heartbeats_that_keep_arriving_a_second_old_renew_no_rate(play, monkeypa
     async def story(home, client):
         async with following(home, client, "news") as (_, changes):
             monkeypatch.setattr("airfare.client.feed.QUIET_S", 1.5)
+            monkeypatch.setattr("airfare.client.feed.STANDING_S", 0.2)
             await home.tell(alive=True, open_s=100)
             began = time.monotonic()
             while changes.empty():
