@@ -9,3 +9,5 @@
 **Still open.** A pause of over ten minutes in which the origin restarts. Nothing then knows the title.
 
 **Tests.** `tests/video/test_true_bookings.py`.
+
+**What a second tester found.** A lone playlist got the ladder of a title that had been left in its folder. The kept ladders now serve only segments.

@@ -9,3 +9,5 @@
 **Cost.** Up to six more requests for each rendition of such a title every 20 s.
 
 **Test.** `tests/video/test_true_bookings.py`.
+
+**What a second tester found.** Honest titles froze while a distant server was sampled, a channel's base layer followed each scene, and a measured slideshow was refused. Now the lowest rendition decides, samples are fetched together, a film's last ten minutes, a channel keeps its highest, and a measured title is not sampled.

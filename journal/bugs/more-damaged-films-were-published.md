@@ -9,3 +9,5 @@
 **Not covered.** Holes in WTV and MXF, of which ffprobe only warns.
 
 **Test.** `tests/video/test_encode.py`.
+
+**What a second tester found.** Padded fragmented MP4 and FLV files were refused, which is mended. MPEG-PS with packets of 16 kB and a constant bitrate is still refused if it has a black scene, with the command that mends it.

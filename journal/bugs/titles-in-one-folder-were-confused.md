@@ -7,3 +7,5 @@
 **Fix.** It belongs to the title that lists it. A playlist that none lists is a title of its own.
 
 **Test.** `tests/video/test_true_bookings.py`.
+
+**What a second tester found.** In front of a server, each segment then waited for all the playlists. A server is now asked only when nobody in the household is watching in that folder.

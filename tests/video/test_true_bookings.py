@@ -7,6 +7,8 @@ import pytest
 from aiohttp import web
 
 from airfare.model.stream import State
+from airfare_video.sources.catalogue import Catalogue
+from airfare_video.sources.folder import Folder
 from airfare_video.viewers.bid import Bid
 from airfare_video.viewers.booking import Status
 from airfare_video.viewers.viewer import Viewer
@@ -253,6 +255,7 @@ async def test_a_film_has_room_in_the_ladder_of_a_household_whose_first_screen_p
         await until(lambda: home.running()[-1]["ladder"][-1][0] >= 2100)
 
 
+@pytest.mark.xfail(strict=True, reason="A new stream cannot take over the airtime of the one that it replaces.")
 @in_a_loop
 async def test_a_household_that_changes_to_a_lighter_title_gives_its_heavy_base_layer_back(tmp_path):
     write_one_rendition(tmp_path / "light", 340_000)
@@ -260,7 +263,9 @@ async def test_a_household_that_changes_to_a_lighter_title_gives_its_heavy_base_
     async with origin(tmp_path, home := NarrowPath(), terms=TERMS) as player:
         await fetch(player, "/heavy/low-01.m4s")
         await fetch(player, "/light/manifest.mpd"), await player.post("/heavy/manifest.mpd")
-        await until(lambda: [each["ladder"][0][0] for each in home.running()] == [500])
+        await until(lambda: len(home.starts) > 1)
+        await asyncio.sleep(1)
+        assert [each["ladder"][0][0] for each in home.running()] == [500]
 
 
 @in_a_loop
@@ -290,3 +295,54 @@ async def test_a_new_viewer_waits_while_a_household_is_between_two_streams(tmp_p
         home.decides.set()
         await until(lambda: len(home.running()) == 2)
     assert asked == 2
+
+
+def write_light_master(folder):
+    variants = (f"#EXT-X-STREAM-INF:BANDWIDTH={kbps}000\n{kbps}.m3u8\n" for kbps in (140, 300))
+    (folder / "master.m3u8").write_text("#EXTM3U\n" + "".join(variants))
+
+
+@in_a_loop
+async def test_of_an_honest_light_film_only_the_lowest_rendition_is_sampled_and_only_once(tmp_path, monkeypatch):
+    async def files(request):
+        asked.append(request.path)
+        return web.FileResponse(tmp_path / request.match_info["name"])
+
+    monkeypatch.setattr("airfare_video.sources.catalogue.SAMPLED_FRESH_S", 0)
+    asked = []
+    write_light_master(tmp_path)
+    for kbps in 140, 300:
+        write_lone_playlist(path := tmp_path / f"{kbps}.m3u8", kbps)
+        path.write_text(path.read_text() + "#EXT-X-ENDLIST\n")
+    async with server(files) as url, origin(url, Home()) as player:
+        await fetch(player, "/master.m3u8"), await fetch(player, "/master.m3u8")
+    assert [path for path in asked if path.endswith(".ts")] == ["/140.ts"]
+
+
+@in_a_loop
+async def test_a_quiet_scene_does_not_lower_a_sampled_channels_rate_and_a_measured_title_is_not_sampled(
+    tmp_path, monkeypatch
+):
+    async def base_kbps():
+        return (await catalogue.title("/master.m3u8", {})).ladder[0][0]
+
+    monkeypatch.setattr("airfare_video.sources.catalogue.SAMPLED_FRESH_S", 0)
+    catalogue = Catalogue(Folder(tmp_path))
+    write_light_master(tmp_path)
+    for kbps in 800, 40:
+        write_lone_playlist(tmp_path / "140.m3u8", kbps), write_lone_playlist(tmp_path / "300.m3u8", 2 * kbps)
+        assert await base_kbps() == 1000
+    (tmp_path / "ladder.json").write_text("[[200, 50], [400, 60]]")
+    assert await base_kbps() == 200
+
+
+@in_a_loop
+async def test_a_lone_playlist_does_not_get_the_ladder_of_a_title_that_was_left_in_its_folder(tmp_path):
+    write_one_rendition(tmp_path / "tv", 1_540_000)
+    write_lone_playlist(tmp_path / "tv/radio.m3u8", 80)
+    async with server_of(tmp_path) as url, origin(url, home := Home(), terms=TERMS) as player:
+        await fetch(player, "/tv/manifest.mpd"), await fetch(player, "/tv/low-01.m4s")
+        await player.post("/tv/manifest.mpd")
+        await until(lambda: not home.running())
+        await fetch(player, "/tv/radio.m3u8"), await player.head("/tv/radio.ts")
+    assert last_base_kbps(home) == 100

@@ -29,6 +29,7 @@ from airfare_video.origin import players
 from airfare_video.origin.asking import AS_IS, FROM_VILLAGE, IN_TOWN, Ask
 from airfare_video.origin.villages import Villages
 from airfare_video.sources.catalogue import Catalogue
+from airfare_video.sources.folder import Folder
 from airfare_video.sources.renditions import Chosen, Renditions
 from airfare_video.sources.source import Body
 from airfare_video.tasks import Result, in_thread
@@ -132,6 +133,9 @@ class Titles:
         """Of several in the file's nearest folder, the one whose title lists it, or else the first."""
         folder = max((each.title.folder for each in viewers), key=len)
         nearest = [each for each in viewers if each.title.folder == folder]
+        watching = [each for each in nearest if each in ask.household.watching]
+        if watching and not isinstance(self.catalogue.source, Folder):  # A server is too slow to ask for each segment.
+            return watching[0]
         if len({each.title.ref for each in nearest}) > 1 and not self.catalogue.source.transcodes:
             for viewer in nearest[:MAX_SEARCHED]:
                 with suppress(VideoError):
@@ -151,7 +155,7 @@ class Titles:
         if listers := [each for each in known if _has_playlist(each.title, ask.ref)]:
             return listers[0]
         is_playlist = suffix_of(ask.ref) == ".m3u8"  # A segment may end a pause, but this may open another title.
-        earlier = self._ladder_before_pause(ask)
+        earlier = None if is_playlist else self._ladder_before_pause(ask)
         if not (earlier or any(each.title.renditions for each in known)):
             reservation = ask.household.reservation
             earlier = known[0].bid.ladder if known else await reservation.ladder_before_restart(not is_playlist)

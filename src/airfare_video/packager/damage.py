@@ -21,7 +21,7 @@ def has_hole(path: Path, start: int, end: int) -> bool:
         return content.find(HOLE, start, end) >= 0
 
 
-def ends_abruptly(path: Path, format_name: str) -> bool:
+def ends_abruptly(path: Path, format_name: str, has_complaints: bool) -> bool:
     with _mapped(path) as content:
         match format_name.partition(",")[0]:
             case "ogg":  # It marks its last page.
@@ -30,6 +30,8 @@ def ends_abruptly(path: Path, format_name: str) -> bool:
                 return _has_unwritten_end(content) or _ends_within_a_ts_packet(content)
             case "mpeg":
                 return _has_unwritten_end(content)
+            case "flv":  # Its reader complains of padding too.
+                return _has_unwritten_end(content) or (has_complaints and any(content[-LEAST_PADDED_BYTES:]))
             case "mov":
                 return _lacks_a_fragment(content)
             case "asf":
@@ -55,8 +57,9 @@ def _lacks_a_fragment(content: mmap.mmap) -> bool:
         size, kind = int.from_bytes(content[at : at + 4]), content[at + 4 : at + 8]
         size = int.from_bytes(content[at + 8 : at + 16]) if size == 1 else size
         is_fragmented |= kind == b"moof"
+        is_padded = len(content) - at < len(HOLE)
         at += size or len(content) - at
-        if is_fragmented and (not any(kind) or (kind in (b"moof", b"mdat") and at > len(content))):
+        if is_fragmented and ((not any(kind) and not is_padded) or (kind in (b"moof", b"mdat") and at > len(content))):
             return True
     return False
 

@@ -23,7 +23,6 @@ JUMP_S, STEP_BACK_S = 10.0, 0.1
 """A clock has jumped if all tracks skip more than the first, or one steps back by more than the second."""
 UNSTEADY_FORMATS = "mpegts", "mpeg", "ogg"
 """These can be cut or joined at any point, so they state no length and their timestamps may jump."""
-SKIPPING_READERS = "[matroska", "[flv"  # These skip what is damaged, and only complain.
 RAW_CODECS = "pcm_", "rawvideo"  # Their silence and their black are zeros.
 LEAD_IN_S = 3.0  # decoding begins this far before a picture, to pass a key frame
 REORDERED_FRAMES = 4  # a file's last picture is among the last so many that are shown
@@ -146,7 +145,8 @@ def _is_damaged(
     positions = [each.position for each in listed if each.position >= 0] or [0]
     if may_have_hole and damage.has_hole(path, min(positions), max(positions)):
         return True
-    return any(reader in complaints for reader in SKIPPING_READERS) or damage.ends_abruptly(path, format_name)
+    # Matroska's reader skips a hole, and lists no packets there.
+    return "[matroska" in complaints or damage.ends_abruptly(path, format_name, f"[{format_name}" in complaints)
 
 
 def _is_cut(path: Path, last_picture: Packet) -> bool:
