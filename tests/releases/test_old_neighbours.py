@@ -18,7 +18,7 @@ OLD_TAGS = {0xCA234C55: "a", 0xFD9D3F51: "b", 0xA5047EC9: "c", 0xDF1FEB3B: "d", 
 FINE = {"fine": tuple((kbps, 40.0 + kbps / 100) for kbps in range(400, 4000, 400))}
 
 
-@pytest.fixture(params=["1.0.0", "1.1.0", "2.0.0", "2.0.0-stewards"])
+@pytest.fixture(params=["1.0.0", "1.1.0", "2.0.0", "2.0.0-stewards", "3.0.0-preview"])
 def old_datagram(request):
     """One with which a relay of that release introduced itself."""
     samples = map(json.loads, (GOLDEN / request.param / "datagrams.jsonl").read_text().splitlines())
