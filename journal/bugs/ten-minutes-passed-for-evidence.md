@@ -18,6 +18,8 @@
 
 **The cost.** After a lost disk beside a neighbour that is gone for good, or a power cut that leaves a replica dead, starts without `new_name` get 503 until the operator uses `--trust-disk`. They used to be served after ten minutes. The gate and the origin send `new_name`, and do not wait.
 
+**What was tried.** [Treating every restart as a lost disk](../experiments/every-restart-waits.patch) mends the three expected failures with an image, and fails five other tests. But one neighbour that has ever moved away then stops all listings and plain starts after the next restart or upgrade, until an operator acts. That would break working programs in plain use, so it was not taken. It is a choice, and no proof.
+
 **What is left.** An image of the whole disk is not noticed, so the home takes it for a plain restart. A retry that gives no `waited_s` is the same request as a new start of that name.
 
 **The tests.** `Outwaiting` in `verify/ledger` failed in 27 and 22 of 100 stories for the first two before the fix. The simulator's are in `tests/protocol/ledger/test_unheard_neighbours.py`, and `test_a_start_that_was_first_sent_before_a_forgotten_stop_does_not_undo_it`.
