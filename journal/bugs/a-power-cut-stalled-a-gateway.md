@@ -13,7 +13,7 @@ In `airfare generate evening`, 300 of 358 streams start at five gateways, with 1
 
 Senders' receipts and versions were judged on paper. An operator can stop a stream just after its follower's connection breaks, so neither shows that no later change exists. Replicas that never restarted already count.
 
-**The cost.** Such a home sends each change to seven neighbours in place of five, and waits for the fourth in place of the second. A partition that leaves it two or three replicas now holds up caps and stops of old streams.
+**The cost.** Such a home sends each change to seven neighbours in place of five, and waits for the fourth in place of the second. A partition that leaves it two or three replicas now holds up caps and stops of old streams, and their resumption if it restarts meanwhile. A tester showed that on real relays.
 
 **What is left.** Homes with up to six neighbours wait as before.
 

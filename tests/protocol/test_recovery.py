@@ -626,3 +626,11 @@ def test_a_stream_keeps_its_rank_although_the_power_fails_everywhere_as_its_ok_a
     simulation.restore({"a": {}})  # so that the outcome does not depend on the speed of its own sync
     simulation.run_until(90)
     assert simulation.relay("a").session("s").grant.state is State.ACTIVE
+
+
+def test_a_follower_that_shows_nothing_gives_no_rank_to_an_unanswered_start_that_the_homes_disk_lacks():
+    simulation, _ = with_its_sender_away()
+    simulation.restore({"a": {}})
+    simulation.run_until(35)
+    assert ask(simulation, "a", stream.Refresh("s")).grant.state is State.STALLED
+    assert states(simulation.finish(), "other") == [State.ACTIVE]

@@ -52,3 +52,8 @@ def test_two_old_images_outvote_nobody(dead):
     restore(simulation, 30.5, old)
     assert served(simulation, 60) == {}
     assert listing_once_back(simulation, 70, dead) == CHANGED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a commit on three could be lost in the next power cut")
+def test_it_saves_changes_although_four_replicas_die_at_once():
+    assert served(hub(*crash(10, "mnop"), *changes(10.1)), 20) == CHANGED
