@@ -18,3 +18,12 @@ Senders' receipts and versions were judged on paper. An operator can stop a stre
 **What is left.** Homes with up to six neighbours wait as before.
 
 **The tests.** `tests/protocol/ledger/test_hubs.py`, and `Hub` in `verify/ledger`.
+
+**The evening.** One simulated evening was run before and after this change and [the earlier saving of ranks](only-a-follower-saved-a-rank.md) together, so their shares are not known.
+
+| | before | after |
+| --- | --- | --- |
+| median start | 2.03 s | 2.11 s |
+| control traffic of a relay | 4.96 kbps | 5.24 kbps |
+| syncs a minute, mean and busiest relay | 9.3, 136 | 9.8, 164 |
+| picture | 0.982 | 0.982 |

@@ -32,7 +32,7 @@ The air was full at the restart, so the home withdrew the stream, and even its r
 - The refusal is a row of its own, which yields to any disk or receipt that shows the stream in use.
 - Every other repeat gets 503 until the stream has its airtime, on a broken route too.
 
-The 21 s wait came back with that last rule. The recovered stream had queued as if it had never waited, and took the turn of a start that was already being saved. It now queues like any start, on one path, and keeps no seats.
+The 21 s wait came back with that last rule. The recovered stream had queued as if it had never waited, and took the turn of a start that was already being saved. It now queues like any start, and keeps no seats if its start is being repeated. Keeping none at all left a confirmed stream of chaos seed 70006752 stalled for 15 s.
 
 A repeat with no number, as from `curl`, was at first never refused. In chaos seed 1067 it then had no answer for 113 s. It now counts as the same request if it has the same asker, address and `asked_at`, and says that it has waited since then.
 
