@@ -55,3 +55,14 @@ def test_a_link_that_has_preempted_its_stream_gains_no_room_for_it_without_proof
     for tick in range(1, 600):
         estimator.update(tick / 10, Reading(0, 1, 0), LinkUse(0, 500, 0, 500 / estimator.kbps), Strain.SLACK)
     assert estimator.kbps < 500
+
+
+def test_a_link_climbs_back_although_its_streams_present_layer_does_not_fill_it():
+    estimator = Estimator(0, 20_000)
+    for tick in range(1, 360):
+        kbps = 4000 if estimator.kbps > 4000 / 0.95 else 1000
+        use = LinkUse(kbps, 500, kbps / estimator.kbps, 500 / estimator.kbps)
+        estimator.update(tick / 10, Reading(0, 1, 0), use, Strain.SLACK)
+        if tick in (20, 60):
+            estimator.note_overflow(tick / 10)
+    assert kbps == 4000
