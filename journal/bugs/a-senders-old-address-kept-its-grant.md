@@ -10,3 +10,6 @@ Tying each address to its first MAC address was rejected, since a camera that is
 **What is left.** The relay reads MAC addresses every 5 s, and forgets them when it restarts.
 
 **The test.** `test_whoever_gets_a_senders_old_address_does_not_get_its_grant`.
+
+**A fault in that fix.** A tester gave a camera a new MAC address at its second address, which then passed for the one that it had left. The latest address now always counts (`test_a_senders_latest_address_keeps_its_grant_under_a_new_mac_address`).
+A camera that goes back to its first address and is replaced there would still lose its grant, until the relay restarts.

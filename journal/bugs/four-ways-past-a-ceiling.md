@@ -9,7 +9,7 @@
 **The fix.** `shaping/ceilings.py` gives each household one token bucket for each direction, at its class's rate. The three cases now get 5.2 to 5.3 Mbps.
 It also holds a packet that the operator's firewall classes late, or in a queue whose handle is over `ff:`.
 
-**The cost.** In those cases the excess is dropped and not queued, so a household's own connections share unevenly: two got 5.07 and 0.23 Mbps in one run. Each prefix takes one more element for each of its ceilings.
+**The cost.** In those cases the excess is dropped and not queued, so a household's own connections share unevenly: two got 5.07 and 0.23 Mbps in one run. Each prefix takes one more element for each of its ceilings. With 10,000 households, a reload took 1.0 s against 0.6 s, in one run each on a busy machine.
 
 **What is left.** A packet that has a firewall mark passes the bucket, since the mark names it.
 

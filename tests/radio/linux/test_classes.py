@@ -265,3 +265,21 @@ def test_whoever_gets_a_senders_old_address_does_not_get_its_grant(holders):
         limits.note_entrances({old: "lan", new: "lan"}, {old: holder, new: b"camera"})
         granted = {str(flow.source[0]) for flow, rule in limits.plan().rules.items() if rule.number}
         assert granted == ({old, new} if holder == b"camera" else {new})
+
+
+def test_a_senders_latest_address_keeps_its_grant_under_a_new_mac_address():
+    limits, old, new = Limits(), "10.64.1.2", "10.64.1.3"
+    news = Stream("news", "10.0.0.2", ((500, 50.0),), 0, port=5004, asked_from=old, repeated_from=(new,))
+    limits.grant(news, Grant("news", (1, 1), State.ACTIVE, 500))
+    for holder in b"camera", b"spare.":
+        limits.note_entrances({old: "lan", new: "lan"}, {old: b"camera", new: holder})
+    assert new in {str(flow.source[0]) for flow, rule in limits.plan().rules.items() if rule.number}
+
+
+def test_a_film_keeps_four_times_a_downloads_turn_beside_a_light_one():
+    kinds = (Borrowing.FIRST, 1), (Borrowing.LAST, 1), (Borrowing.LAST, 0.9)
+    shapers = {
+        HOUSEHOLDS[n]: Shaper(1000, False, kind, "farm", weight=weight) for n, (kind, weight) in enumerate(kinds)
+    }
+    film, download, _ = (tree_of(Pace(), shapers)[number].quantum for number in shapers)
+    assert film == 4 * download

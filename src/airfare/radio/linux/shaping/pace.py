@@ -69,9 +69,9 @@ class Pace(Struct, frozen=True):
         return self.spare_percent, self.kept_percent, self.passing_kbps()
 
     @property
-    def stream_terms(self) -> tuple[int, int, bool]:
+    def stream_terms(self) -> tuple[int, int, bool, bool]:
         """All that the classes of the streams from here depend on."""
-        return self.kept_percent, self.splits_above_bytes, self.has_long_turns
+        return self.kept_percent, self.splits_above_bytes, self.has_rivals, self.has_light_download
 
     @property
     def has_long_turns(self) -> bool:
