@@ -157,6 +157,15 @@ def test_crashes_in_a_row_stall_the_sender_within_3_s_although_its_hops_were_qui
     assert rates(simulation.finish(), "later")[-1].t <= 20 + 3
 
 
+@pytest.mark.slow
+def test_a_stream_runs_on_when_seven_slow_hops_begin_to_lose_a_fifth_of_their_datagrams():
+    """Unlike those of eight hops, their pulses usually go in one copy."""
+    losses = tuple(OneWayLoss(*hop[::way], 8, 20, 0.2) for hop in pairwise(RELAYS) for way in (1, -1))
+    for seed in range(100):
+        lines = Simulation(path(7, control=SLOW_HOPS, duration_s=20, seed=seed), Hazards(losses=losses)).finish()
+        assert [rate.state for rate in rates(lines, "s")] == [State.ACTIVE]
+
+
 lease_ends = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="see journal/bugs/a-lease-ends-on-a-whole-route.md"
 )

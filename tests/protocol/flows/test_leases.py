@@ -12,6 +12,7 @@ from airfare.protocol.flows.pulses import Pulses
 from airfare.protocol.ports import Send
 from airfare.protocol.schema import SCHEMA
 from airfare.protocol.transport.datagram import Keyring
+from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.message import Pulse
 from airfare.protocol.transport.peers import Peers
 from airfare_lab.scenario import Control, Crash
@@ -70,6 +71,17 @@ def test_a_lease_does_not_end_while_a_newer_pulse_may_be_waiting_in_the_homes_ba
     home.peers.pace.backlog_since = float("inf")
     home.at(15.1)
     assert home.lease.has_ended
+
+
+def test_a_fresh_pulse_goes_in_all_copies_if_the_lease_that_it_renews_is_about_to_end():
+    relay = Home("bc")
+    upstream = relay.peers.peer_named("z")
+    relay.pulses.count_flow(("b", "c"), upstream, hops_so_far=5, change=1)
+    urgencies = []
+    for beat, waited_cs in enumerate([0, 35, 70, 0, 0]):
+        relay.at(10 + beat * BEAT_S, Pulse(350 * beat, (waited_cs,)))
+        urgencies.append(relay.pulses.pulse_for(upstream)[1])
+    assert urgencies[-2:] == [Urgency.URGENT, Urgency.SOON]
 
 
 def test_a_laggard_ends_only_the_leases_of_the_routes_through_it():

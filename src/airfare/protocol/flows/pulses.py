@@ -121,6 +121,7 @@ class Pulses:
         summary, read_at = self._sum_up(reader), now - self._peers.backlog_s
         if summary.first_end > reader.told_end + c.LAGGING_S:
             reader.lossy_until = now + c.LOSSY_S
+        is_last_chance = now < reader.told_end < now + c.ASKED_AGAIN_S
         reader.told_at, reader.told_end = now, summary.first_end
         depths = range(max(summary.whole_at, default=-1) + 1)
         waits = tuple([_centiseconds(read_at - summary.whole_at.get(depth, read_at)) for depth in depths])
@@ -129,7 +130,7 @@ class Pulses:
         delay_cs = _centiseconds(max([each.delay_s for each in reader.long_ways])) if reader.long_ways else 0
         held_cs = max([held_cs, *[_centiseconds(each.held_s) for each in reader.onward if each.peer.alive]])
         urgency = _urgency(summary.first_end - now, is_lossy or now < reader.lossy_until)
-        return _held(Pulse(sent_ms, waits, laggards, delay_cs), held_cs), urgency
+        return _held(Pulse(sent_ms, waits, laggards, delay_cs), held_cs), Urgency.URGENT if is_last_chance else urgency
 
     def _must_beat_now(self, reader: _Reader) -> bool:
         """A heartbeat that is nearly due follows the next hop's at once, so that those along a route fall into step.
