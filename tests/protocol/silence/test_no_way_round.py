@@ -8,7 +8,7 @@ import pytest
 from airfare.model.stream import State
 from airfare.protocol.ports import Survey
 from airfare.radio import script
-from airfare_lab.scenario import Control, Crash, Heal, Hearing, Partition, Pause, Restart, Resume
+from airfare_lab.scenario import Control, Crash, Heal, Hearing, Partition, Pause, Restart, Resume, Stop
 from tests.protocol.meshes import link, rates, replies, start
 from tests.protocol.silence.rivals import (
     BOTH_WAYS,
@@ -32,11 +32,8 @@ def test_a_short_loss_squeezes_no_start_in_and_makes_no_answer_late(lost, second
     assert not broken & {*WRONG, "answer"}
 
 
-PRESUMED_DEAD = known("after 40 s a silent neighbour is taken for dead, or starts beside a dead one would never end")
-
-
 @pytest.mark.slow
-@pytest.mark.parametrize("seconds", [4, 30, 39, pytest.param(90, marks=PRESUMED_DEAD)])
+@pytest.mark.parametrize("seconds", [4, 30, 39, 90])
 @pytest.mark.parametrize("pair", ["ab", "aB", "Ab", "AB"])
 @pytest.mark.parametrize("ways", [(1, -1), (1,), (-1,)], ids=["both ways", "from us", "to us"])
 def test_a_long_loss_squeezes_no_start_in_and_it_is_refused_once_the_loss_ends(pair, ways, seconds):
@@ -250,7 +247,23 @@ def test_no_start_is_squeezed_in_beside_a_rival_whose_link_fades_in_the_silence(
     assert "squeezed" not in play(["ab"], BOTH_WAYS, (10, 35), *starts, mbps=1, links=links)[0]
 
 
+def test_a_dead_relay_keeps_no_seat_for_a_stream_whose_home_can_be_reached():
+    links = link("ha", channel=2), link("hb", channel=3), "aA", "bB"
+    events = start(0, "hB", "rival"), Crash(10, "b"), start(11, "hA", "ours")
+    assert admitted_at(play(["ab"], (), (0, 50), *events, links=links)[1], "ours") < 60
+
+
+def test_a_dead_relay_keeps_no_seat_for_a_stream_that_it_had_stopped():
+    events = start(0, "bB", "rival"), Stop(6, "rival"), Crash(10, "b"), start(11, "aA", "ours")
+    assert admitted_at(play(["ab"], (), (0, 50), *events)[1], "ours") < 60
+
+
 # Known issues
+
+
+@known("each side knows only what the other had before the loss")
+def test_two_sides_that_both_start_a_stream_in_a_long_loss_squeeze_neither_in():
+    assert "squeezed" not in play(["ab"], BOTH_WAYS, (10, 70), start(11, "bB", "rival"), start(12, "aA", "ours"))[0]
 
 
 @known("a dead neighbour cannot be told from one whose datagrams are lost")

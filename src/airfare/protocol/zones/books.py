@@ -15,7 +15,7 @@ from airfare.protocol.allocation.facts import LinkFacts, PathFacts, Ruling
 from airfare.protocol.flows.messages import FREE, Permit
 from airfare.protocol.transport.feed import Change, Urgency
 from airfare.protocol.wire import Obstacle, Standing, Terms, from_log_scale, to_log_scale
-from airfare.protocol.zones.links import BusyLink, Links
+from airfare.protocol.zones.links import BusyLink, Links, cached_tag
 from airfare.protocol.zones.messages import LEAD, Claim, Lead
 from airfare.protocol.zones.roll import Member, Roll
 
@@ -93,6 +93,11 @@ class Books:
 
     def has_claims_by(self, member: Member) -> bool:
         return bool(self._entries.get(member))
+
+    def homes_in_touch(self) -> set[int]:
+        """Returns the tags of the homes from which a path that has no break comes to the zone."""
+        whole = (path for path in self._record_of if path.takes_rulings and path.obstacle_elsewhere < Obstacle.BROKEN)
+        return {cached_tag(path.terms.home) for path in whole}
 
     def on_claim(self, member: Member, slot: int, claim: Claim | None) -> None:
         old = self._entries[member].get(slot)

@@ -28,6 +28,7 @@ from airfare.protocol.zones.neighbourhood import Neighbourhood
 from airfare.protocol.zones.partners import PartnerDigests
 from airfare.protocol.zones.prices import LinkPrices
 from airfare.protocol.zones.routes import Routes, Zone
+from airfare.protocol.zones.told_seats import ToldSeats
 
 
 class Host(Protocol):
@@ -68,6 +69,7 @@ class Channel:
         self._eligible_since = math.inf  # since when no steward senior to us has been within reach
         self._may_revise_at = -math.inf  # a leaky bucket
         self._alarm = Alarm(self._clock, self._review)
+        self._seats = ToldSeats(self._clock, self.guards, self.neighbourhood)
 
     @property
     def _is_on_the_air(self) -> bool:
@@ -92,6 +94,7 @@ class Channel:
 
     def add(self, flow: Flow) -> None:
         """Claims a flow that arrives or leaves on this channel, in every zone of which we are a member."""
+        self._seats.review_soon()
         if flow.sender and flow.opened.channel == self.number:
             guard = self.guard_of(flow.sender)
             guard.incoming[flow] = None
@@ -113,6 +116,7 @@ class Channel:
         self.memberships[zone].stamp(flow, self._era)
 
     def remove(self, flow: Flow) -> None:
+        self._seats.review_soon()
         for membership in self.memberships.values():
             if membership.claims_flows:
                 membership.release(flow)
@@ -140,6 +144,7 @@ class Channel:
 
     def report(self, guard: Guard) -> None:
         """Reports a link in the zones of which either end is a member."""
+        self._seats.review_soon()
         peer, prices = guard.peer, self._host.prices
         to = [each for each in self.memberships.values() if each.claims_flows or each.zone.role_of(peer)]
         guard.report(to, self.neighbourhood.share_of_link_to(peer), prices.of(self.number, peer))

@@ -12,7 +12,7 @@ from airfare.protocol.transport.message import Topic
 from airfare.protocol.transport.peer import Peer
 from airfare.protocol.transport.peers import Peers
 from airfare.protocol.zones.constants import CROWD, DEPARTURE_S, FLEETING_S
-from airfare.protocol.zones.messages import Absence, Hello, SignOfLife
+from airfare.protocol.zones.messages import Absence, Hello, SeatsByHome, SignOfLife
 from airfare.protocol.zones.partners import PartnerDigests
 
 
@@ -23,11 +23,13 @@ class Neighbourhood:
         self.heard: dict[Peer, None] = {}
         self.partners: dict[Peer, None] = {}  # the other ends of our links, whether those are up or down
         self.is_crowded = False
+        self.told_seats: dict[Peer, SeatsByHome] = {}
         self.survey = Survey({}, frozenset())
         self._peers, self._channel, self._slot, self._on_change = peers, channel, slot, on_change
         self._digests = digests
         self._unreadable_at: dict[Peer, tuple[int, ...]] = {}
         self._unreadable: tuple[int, ...] = ()
+        self._seats_at: dict[Peer, SeatsByHome] = {}
         self._heard_tags: tuple[int, ...] = ()
         self._departing: dict[Peer, float] = {}  # until when each counts as heard
         self._heard_since: dict[Peer, float] = {}
@@ -83,14 +85,23 @@ class Neighbourhood:
         self._heard_tags = self._tags_of(self.heard)
         formats = {peer.formats.unreadable for peer in self.heard}
         self._unreadable = tuple(sorted(each for each in formats if each is not None))
-        partners = reduce(xor, (peer.tag for peer in self.partners), 0)
-        hello = Hello(self._slot, self._channel, partners, self._unreadable)
-        for peer in self.heard:
-            peer.lane(Topic.ZONES).feed.put(hello, Urgency.PROMPT)
+        self._say_hello(self.heard, Urgency.PROMPT)
         self._on_change()
+
+    def tell_seats(self, peer: Peer, seats: SeatsByHome) -> None:
+        if seats != self.told_seats.get(peer, ()):
+            self.told_seats[peer] = seats
+            self._say_hello([peer], Urgency.LAZY)
+
+    def _say_hello(self, peers: Iterable[Peer], urgency: Urgency) -> None:
+        partners = reduce(xor, (peer.tag for peer in self.partners), 0)
+        for peer in peers:
+            hello = Hello(self._slot, self._channel, partners, self._unreadable, self.told_seats.get(peer, ()))
+            peer.lane(Topic.ZONES).feed.put(hello, urgency)
 
     def on_hello(self, peer: Peer, hello: Hello) -> None:
         self._digests.set(self._channel, peer.tag, hello.partners)
+        self._seats_at[peer] = hello.seats
         if hello.unreadable != self._unreadable_at.get(peer, ()):
             self._unreadable_at[peer] = hello.unreadable
             self._on_change()
@@ -122,7 +133,8 @@ class Neighbourhood:
                     since = max(self._peers.silent_since(peer), self._heard_since.get(peer, -math.inf))
                     dated[tag] = 0 if peer.alive else int(max(self._peers.clock.now - since, 0))
                 digest, is_partner = self._digests.of(self._channel, tag), peer in self.partners
-                found.append(Absence(tag, digest, is_partner, dated[tag], self._sign_of(peer)))
+                seats = self._seats_at.get(peer, ()) if peer in self.heard else ()
+                found.append(Absence(tag, digest, is_partner, dated[tag], self._sign_of(peer), seats))
         return tuple(found)
 
     def _sign_of(self, peer: Peer) -> SignOfLife:

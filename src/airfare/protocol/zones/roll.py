@@ -18,7 +18,7 @@ from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.peers import Peers
 from airfare.protocol.zones import constants as c
 from airfare.protocol.zones.mail import Mailbox, RemoteMailbox
-from airfare.protocol.zones.messages import Absence, Answer, Call, Card, SignOfLife
+from airfare.protocol.zones.messages import Absence, Answer, Call, Card, SeatsByHome, SignOfLife
 
 _MOST_IN_THE_DARK = {
     SignOfLife.NONE: Clearance.STARTS,
@@ -219,6 +219,11 @@ class Roll:
 
     def sign_of(self, tag: int) -> SignOfLife:
         return max((absence.sign for absence in self._absences.get(tag, {}).values()), default=SignOfLife.NONE)
+
+    def last_seats_of(self, tag: int) -> SeatsByHome:
+        """Returns what a missing relay told the member that heard it last, unless that one has forgotten."""
+        told = [absence for absence in self._absences.get(tag, {}).values() if absence.seats]
+        return min(told, key=lambda absence: absence.silent_s).seats if told else ()
 
     def seek(self, tag: int, since: float) -> None:
         if tag not in self.sought:

@@ -38,6 +38,7 @@ from airfare.protocol.zones.news import News
 from airfare.protocol.zones.pool import Pool
 from airfare.protocol.zones.roll import Member, Roll
 from airfare.protocol.zones.routes import Zone
+from airfare.protocol.zones.told_seats import DarkSeats
 from airfare.protocol.zones.unheard import UnheardRivals
 
 
@@ -62,6 +63,7 @@ class Steward:
         self._links = Links(peers.clock, self._roll, self._allocator)
         self._books = Books(self._roll, self._links, self._allocator)
         self._unheard = UnheardRivals(self._roll, self._links, self._allocator)
+        self._dark_seats = DarkSeats(self._roll, self._books, self._allocator)
         self._news = News(peers.clock, self._links, self._allocator)
         self._pool = Pool(zone.id, peers.clock, self._allocator)
         self._sessions: dict[int, tuple[RemoteMailbox, Member]] = {}
@@ -166,6 +168,7 @@ class Steward:
                 self._on_card(member, entry)
         self._roll.on_letter(member)
         self._unheard.review()
+        self._dark_seats.review()
 
     def _enrol(self, member: Member, card: Card) -> None:
         member.tag = cached_tag(card.name)
