@@ -5,8 +5,11 @@ from itertools import pairwise
 import pytest
 
 from airfare.model.stream import State
-from airfare_lab.scenario import Crash, Heal, Partition, Pause, Restart, Resume, Stop
-from tests.protocol.meshes import link, rates, start
+from airfare.protocol.relay import Relay
+from airfare_lab.audit import check
+from airfare_lab.scenario import Crash, Heal, Hearing, Partition, Pause, Restart, Resume, Stop
+from airfare_lab.simulator import Simulation
+from tests.protocol.meshes import link, mesh, rates, start
 from tests.protocol.silence.rivals import (
     WRONG,
     admitted_at,
@@ -39,6 +42,25 @@ def assert_that_the_stream_keeps_its_seat(broken, lines):
 @pytest.mark.parametrize("side", ["abcd", "habcd", "acd"])
 def test_between_the_end_of_a_partition_and_the_return_of_the_routes(side, hearing):
     assert_that_the_stream_keeps_its_seat(*chain("ge", hearing, Partition(20, tuple(side)), Heal(25), rival(24)))
+
+
+@pytest.mark.parametrize("late", "hab")
+@pytest.mark.parametrize("side", ["abcd", "habcd"])
+def test_when_the_routes_return_hop_by_hop(side, late):
+    def make_relay(name, next_hop, **more):
+        def delayed(query):
+            return None if name == late and 22 < simulation.now < 28.9 else next_hop(query)
+
+        return Relay(name, next_hop=delayed, **more)
+
+    way = [link(hop, channel=n) for n, hop in enumerate(("gh", "ha", "be"), 2)]
+    new_link = link(late + "z", ((0, 0), (27, 40)), channel=9)  # so the routing daemons report a change at 29 s
+    events = start(0, "ge", "old"), Partition(20, tuple(side)), rival(24), Heal(25)
+    links = *way, link("ab", 0.8), link("cd", 0.8), new_link
+    scenario = mesh(links, *events, hears=(Hearing("a", "c", 1),), reroute_s=2, duration_s=42)
+    simulation = Simulation(scenario, make_relay=make_relay)
+    lines = simulation.finish()
+    assert_that_the_stream_keeps_its_seat(check(scenario, lines).keys(), lines)
 
 
 def test_when_a_paused_relay_wakes_without_a_route():

@@ -258,7 +258,7 @@ class Transit:
         lane, flows = peer.lane(Topic.FLOWS), self._from[peer]
         opened, ask = lane.mirror.entries.get((OPEN, 0, slot)), lane.mirror.entries.get((ASK, 0, slot))
         if slot in flows and not (opened and opened.serial == flows[slot].opened.serial):
-            self.close(self._detach(peer, slot))
+            self._close_from(peer, slot)
         if not (opened and ask and opened.serial == ask.serial) or peer.forgotten:
             return
         if (flow := flows.get(slot)) is None:
@@ -271,6 +271,15 @@ class Transit:
             self.ask(flow, ask)
         elif ask != flow.ask:
             self.ask(flow, ask)
+
+    def _close_from(self, peer: Peer, slot: int) -> None:
+        """A hop beyond a break gives up a seat as soon as it has a route again. We keep ours until we have one too."""
+        flow = self._from[peer][slot]
+        is_a_seat = flow.wish.standing is Standing.ORPHANED and self._flows[flow].cut_off_at < math.inf
+        if is_a_seat and not next_hop_of(flow.opened, self.peers.name, self._next_hop, self.max_hops)[0]:
+            self._orphan(peer, [slot])
+        else:
+            self.close(self._detach(peer, slot))
 
     def _detach(self, peer: Peer, slot: int) -> Flow:
         for kind in OFFER, ROUTE:
@@ -310,17 +319,20 @@ class Transit:
 
         After a long silence their senders have stalled. After a quick restart the break `is_news` to them too.
         """
+        if slots := list(self._from.get(peer, ())):
+            self._orphan(peer, slots, is_news)
+            self.listener.on_orphans(peer)
+
+    def _orphan(self, peer: Peer, slots: list[int], is_news: bool = False) -> None:
         clock = self._clock
         lapsing: dict[float, list[Flow]] = defaultdict(list)
-        for slot in list(self._from.get(peer, ())):
+        for slot in slots:
             flow = self._detach(peer, slot)
             wiring = self._flows[flow]
             self._pass_on_pulses(flow, wiring, None)
             wiring.upstream, wiring.may_be_sending = None, is_news and flow.promise.layers > 0
             self._orphans.setdefault(flow.terms.stream, []).append(flow)
             lapsing[min(wiring.cut_off_at, clock.now) + len(flow.opened.path) * self.peers.hop_s].append(flow)
-        if lapsing:
-            self.listener.on_orphans(peer)
         for stalled_by, flows in lapsing.items():
             if sending := [flow for flow in flows if self._flows[flow].may_be_sending]:
                 Alarm(clock, partial(Worklist(clock, self._release).add, sending)).by(stalled_by + UNHEARD_BREAK_S)
