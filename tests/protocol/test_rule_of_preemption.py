@@ -4,6 +4,7 @@ import pytest
 
 from airfare.model.stream import Result, State
 from airfare_lab.scenario import Control, Crash, Hearing, Pause, Restart, Resume, Stop
+from airfare_lab.simulator.hazards import ClockJump, Hazards
 from tests.protocol.meshes import LADDERS, chain, kept_promises, link, mesh, rates, replies, start
 
 SIZES = LADDERS | {"large": ((2000, 50.0),), "small": ((300, 50.0),)}
@@ -115,3 +116,10 @@ def test_a_stream_that_was_preempted_waits_for_a_margin():
     _, lines = kept_promises(mesh([link("ab", mbps)], start(0, "ab"), duration_s=25))
     assert states(lines, "s") == [ACTIVE, PREEMPTED, ACTIVE]
     assert rates(lines, "s")[-1].t > 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a start is ranked by the clock of its sender or home")
+def test_the_later_of_two_streams_is_preempted_although_its_homes_clock_is_an_hour_behind():
+    links = link("ac", ((0, 4), (12, 0.55))), link("bc", 4)
+    scenario = mesh(links, start(0, "ac", "earlier"), start(6, "bc", "later"), duration_s=18)
+    kept_promises(scenario, hazards=Hazards(jumps=(ClockJump("b", 0, -3600),)))

@@ -39,6 +39,17 @@ def test_a_start_is_answered_in_time_while_three_pairs_of_two_busy_zones_hear_ea
     kept_promises(mesh(links, *starts, hears=hears, duration_s=25))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each contact ends before the zones have both ruled")
+def test_a_start_is_answered_in_time_while_two_busy_zones_keep_touching_for_a_few_seconds():
+    links = *RADIOS, "sa", "tx", link("ab", 5), link("xy", 5)
+    long = (3.97, 7.39), (13.47, 16.75), (20.4, 22.77), (25.04, 27.68)
+    brief = (5.18, 5.56), (7.94, 8.19), (11.75, 12.21), (15.63, 15.76), (18.45, 18.77), (22.18, 22.53), (27, 27.33)
+    hears = Hearing("a", "y", 1, long), Hearing("b", "t", 1, brief)
+    starts = start(0, "sb", "one", "news"), start(0, "ty", "two", "news"), start(12.3, "ty", "other", "news")
+    for seed in range(49, 55):
+        kept_promises(mesh(links, *starts, hears=hears, control=Control(150, 20, 0.01), seed=seed, duration_s=28))
+
+
 def after_a_flicker(mbps, control, *events, beyond=(), **options):
     """The zones are busy while their hearing comes and goes. It stays from 14 s."""
     hears = (Hearing("b", "y", 1, ((8, 9.5), (10, 11.5), (12, 13.5), (14, 27))),)
