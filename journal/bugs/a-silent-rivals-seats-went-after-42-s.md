@@ -1,0 +1,19 @@
+# A silent rival's base layers went to a start after 42 s
+
+**Found by** a review of the proved limits.
+
+**How it showed.** Two conflicting links on emulated radios lost every datagram between them for 90 s, with no way round. After 42 s a start was admitted beside the stream that still ran on the other link, and the group's load was 111%.
+
+**The cause.** An emulated radio goes on hearing a dead relay, so the wait had to end. When it did, the steward took all the rival's airtime for free, because it knew nothing of the rival's streams.
+The argument for a limit overlooked that the wait need not end for all the airtime at once.
+
+**The fix.** Each relay tells those that hear it the base load on its links, by home and in steps of 5%. After the 42 s, starts get only what that leaves, and otherwise go on waiting.
+Two kinds of stream are left out, since they cannot be running: those that cross the listener, and those whose home the steward can reach. So a dead relay in the middle of a path keeps nothing. A rooftop sends no such figures, because there starts wait for as long as the radio hears the rival.
+
+**The cost.** A start that needs the airtime of a dead home's own streams waits until that is back, if one of the home's neighbours cannot be reached either. Those streams are still admitted. The figures also take a little control traffic.
+
+**What failed.** The first version told every neighbour of every stream. That sent figures along plain chains, where nobody can use them.
+
+**What is left.** The figure is of the last moment of contact, and is not saved. So a start can still be squeezed in if the other side admits one too, if its link fades, or if this side restarts. [Waiting for good](what-waiting-would-cost.md) mends those, but one dead relay then stops every start beside it.
+
+**The tests.** The twelve losses of 90 s in `tests/protocol/silence/test_no_way_round.py`, which were expected failures, and the two there in which a dead relay keeps no seat.
