@@ -44,7 +44,7 @@ A fixed script exited with 0 after its fix, in one run. They were not all repeat
 | switches of layer for each stream-minute | 1.78, 1.78, 2.06 | 1.99, 1.97, 2.22 |
 | longest overload, s | 1.65, 1.80, 1.60 | 1.90, 1.50, 1.55 |
 
-The rise in switches is not traced.
+One cause of more switches has [since been found and fixed](bugs/a-new-conflict-cut-streams-to-their-base-layers.md).
 
 ## Tests that failed on the way
 

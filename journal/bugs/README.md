@@ -93,6 +93,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A moving stream is its own rival](a-moving-stream-was-its-own-rival.md)
 - [A neighbour's copy counted as read once its namesake's was](a-namesakes-copy-counts-as-read.md)
 - [A neighbour in a crash loop keeps a stream from resuming](a-neighbour-in-a-crash-loop.md)
+- [A new conflict cut streams to their base layers](a-new-conflict-cut-streams-to-their-base-layers.md)
 - [A GStreamer that was started again got an empty first segment](a-new-gstreamer-got-an-empty-segment.md)
 - [A new steward's price took away a layer in still air](a-new-steward-priced-out-a-layer.md)
 - [A pause just after a restart abandoned confirmed streams](a-pause-counted-as-abandonment.md)

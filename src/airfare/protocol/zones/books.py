@@ -259,7 +259,7 @@ class Books:
             self._record_of[path] = record
             if chief is not last_chief:
                 path.reserved = chief.permit.reserved if chief.permit else 0
-            path.links = _links_of(listed)
+            path.links = _links_of(listed + _freed_by_a_cut(record))
             path.claimed_at = max([entry.claimed_at for entry in listed], default=-math.inf)
             path.takes_rulings = chief.entry.member.is_present and not chief.is_spent
             path.is_whole = len(listed) == len(chief.lead.stamps) and _has_both_ends_of_owned_links(listed)
@@ -301,7 +301,27 @@ class Books:
         path.held = held
         path.sending = led.sending if led and is_joined else min(max(map(_layers_sent, entries)), path.held)
         path.obstacle_elsewhere = Obstacle.NONE if path.sending else Obstacle.BROKEN
+        if _freed_by_a_cut(record):
+            path.sending = min(path.sending, 1)  # The path that takes rulings counts its upper layers.
         self._allocator.set_path(path)
+
+
+def _freed_by_a_cut(record: _Record) -> list[_Entry]:
+    """Returns a running stream's leftovers, if they all come from guests that have just joined or joined again.
+
+    A cut must count on their links at once, or a new conflict would take every stream to its base layer.
+    """
+    chief = record.chief
+    if not chief or record.is_plain or chief.is_spent or not chief.entry.member.is_present:
+        return []
+    present = {entry.member.tag for entry in record.entries.values() if entry.member.is_present}
+
+    def is_a_guests(entry: _Entry) -> bool:
+        is_admitted = entry.claim.standing is Standing.ADMITTED
+        return is_admitted and entry.member.tag in present and not (entry.claim.is_owned or entry.is_void)
+
+    entries, is_running = _unlisted(record), chief.lead.layers > 0 and not chief.lead.obstacle
+    return entries if is_running and all(map(is_a_guests, entries)) else []
 
 
 def _unlisted(record: _Record) -> list[_Entry]:
