@@ -110,6 +110,12 @@ def test_a_flood_of_starts_across_a_slow_relay_stalls_none_of_the_streams_that_r
     assert states(lines) == {State.ACTIVE}
 
 
+def test_a_run_that_counts_calls_does_not_depend_on_the_runs_before_it():
+    scenario = mesh(["ab"], start(0, "ab", ladder="new"), duration_s=3, ladders={"new": ((123, 45.0),)})
+    hazards = Hazards(processors=(SlowProcessor("a", call_s=1e-4),))
+    assert Simulation(scenario, hazards).finish() == Simulation(scenario, hazards).finish()
+
+
 def test_such_a_flood_is_answered_in_time_although_it_comes_in_a_steady_state():
     backbone = [link(ends, 1000, channel=n) for n, ends in enumerate(pairwise("abc"))]
     starts = [start(0 if n < 5 else 15, "ac", f"s{n}", "tiny") for n in range(305)]

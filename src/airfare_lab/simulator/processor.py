@@ -15,14 +15,18 @@ class Processor:
     """Computing takes no time, except while a `SlowProcessor` hazard lasts."""
 
     def __init__(self, hazards: Sequence[SlowProcessor]) -> None:
-        self.hazards = list(hazards)
-        self._counts_calls = any(hazard.call_s for hazard in hazards)
+        self.hazards: list[SlowProcessor] = []
+        self._counts_calls = False
         self._steps = 0
         self._calls = 0
+        for hazard in hazards:
+            self.add(hazard)
 
     def add(self, hazard: SlowProcessor) -> None:
         self.hazards.append(hazard)
-        self._counts_calls |= bool(hazard.call_s)
+        if hazard.call_s:
+            self._counts_calls = True
+            _empty_caches()
 
     def run(self, step: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> _Result:
         """Has the relay take one step: an input, or a poll."""
@@ -58,3 +62,12 @@ class Processor:
         """Python reports each turn of a generator as a call, so a search through a table counts by its length."""
         if event in ("call", "c_call"):
             self._calls += 1
+
+
+def _empty_caches() -> None:
+    """A hit saves calls, so what an earlier run has left in the protocol's caches would change this run's timing."""
+    for name, module in list(sys.modules.items()):
+        if name.startswith("airfare.protocol."):
+            for each in vars(module).values():
+                if hasattr(each, "cache_clear"):
+                    each.cache_clear()
