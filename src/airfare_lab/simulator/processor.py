@@ -9,6 +9,7 @@ from airfare_lab.simulator.hazards import SlowProcessor
 
 _Arguments = TypeVarTuple("_Arguments")
 _Result = TypeVar("_Result")
+_ONCE_IN_A_PROCESS = frozenset({"__subclasscheck__", "__subclasshook__", "_check_methods"})  # Python caches these
 
 
 class Processor:
@@ -60,7 +61,7 @@ class Processor:
 
     def _count_call(self, frame: FrameType, event: str, argument: object) -> None:
         """Python reports each turn of a generator as a call, so a search through a table counts by its length."""
-        if event in ("call", "c_call"):
+        if event in ("call", "c_call") and frame.f_code.co_name not in _ONCE_IN_A_PROCESS:
             self._calls += 1
 
 

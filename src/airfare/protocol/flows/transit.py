@@ -102,7 +102,9 @@ class Transit:
         self._flows: dict[Flow, Wiring] = {}
         self._to_update = Worklist(peers.clock, self.update, vital=True)
         self._asks: Worklist[tuple[Peer, int]] = Worklist(peers.clock, lambda unread: self._read_upstream(*unread))
-        self._offers: Worklist[tuple[Peer, int]] = Worklist(peers.clock, lambda unread: self._read_downstream(*unread))
+        self._offers: Worklist[tuple[Peer, int]] = Worklist(
+            peers.clock, lambda unread: self._read_downstream(*unread), favoured=True
+        )  # An offer finishes a start, while an ask only makes more work.
         self._from: defaultdict[Peer, dict[int, Flow]] = defaultdict(dict)  # by the upstream hop's slot
         self._to: defaultdict[Peer, dict[int, Flow]] = defaultdict(dict)  # by our own slot
         self._slots: defaultdict[Peer, Slots] = defaultdict(Slots)

@@ -73,7 +73,7 @@ class Membership:
         self._card: Card | None = None
         self._call = 0
         self._path: tuple[int, ...] | None = None
-        self._permitted = Worklist(self._clock, transit.update)
+        self._permitted = Worklist(self._clock, transit.update, favoured=True)
         self._overdue = Alarm(self._clock, self._on_overdue)
         self._keepalive = Alarm(self._clock, self._keep_alive)
         self._routeless, self._routeless_until = Alarm(self._clock, listener.review_soon), math.inf
