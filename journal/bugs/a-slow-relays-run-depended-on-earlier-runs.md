@@ -6,7 +6,7 @@
 
 **The cause.** A slow processor is charged for each call. The protocol's caches, and Python's own of abstract classes, outlive a simulated relay, and a hit saves calls, which shifts all later timing.
 
-**The fix.** A processor that counts calls first empties the former, and does not count the filling of the latter.
+**The fix.** A processor that counts calls first empties the former, and does not count the filling of the latter. It also collects no garbage in a step, since Hypothesis leaves a callback there.
 
 The flood also had no margin, since offers and permits, which finish starts, shared a step's time with the asks that make more work. Each now has a slice of its own.
 

@@ -1,5 +1,6 @@
 """A relay that is short of processor time, or that stutters, slows down and does not collapse."""
 
+import gc
 from itertools import pairwise
 
 import pytest
@@ -113,7 +114,14 @@ def test_a_flood_of_starts_across_a_slow_relay_stalls_none_of_the_streams_that_r
 def test_a_run_that_counts_calls_does_not_depend_on_the_runs_before_it():
     scenario = mesh(["ab"], start(0, "ab", ladder="new"), duration_s=3, ladders={"new": ((123, 45.0),)})
     hazards = Hazards(processors=(SlowProcessor("a", call_s=1e-4),))
-    assert Simulation(scenario, hazards).finish() == Simulation(scenario, hazards).finish()
+    first, thresholds = Simulation(scenario, hazards).finish(), gc.get_threshold()
+    gc.callbacks.append(lambda *_: None)  # as Hypothesis leaves one
+    gc.set_threshold(20)
+    try:
+        assert Simulation(scenario, hazards).finish() == first
+    finally:
+        gc.callbacks.pop()
+        gc.set_threshold(*thresholds)
 
 
 def test_such_a_flood_is_answered_in_time_although_it_comes_in_a_steady_state():

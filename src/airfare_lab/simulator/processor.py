@@ -1,5 +1,6 @@
 """A relay's processor. Its work is counted and never timed, so that a run stays repeatable."""
 
+import gc
 import sys
 from collections.abc import Callable, Sequence
 from types import FrameType
@@ -34,12 +35,15 @@ class Processor:
         self._steps += 1
         if not self._counts_calls:
             return step(*arguments)
-        profiler = sys.getprofile()
+        profiler, was_collecting = sys.getprofile(), gc.isenabled()
+        gc.disable()  # A collection runs others' callbacks and finalizers, at times that no seed decides.
         sys.setprofile(self._count_call)
         try:
             return step(*arguments)
         finally:
             sys.setprofile(profiler)
+            if was_collecting:
+                gc.enable()
 
     def charge(self, now: float, outputs: int) -> float:
         """Returns the seconds to charge for the work since the last charge, plus this many outputs."""
