@@ -23,4 +23,8 @@ Where the layer displaces another, no design avoids both: the readings so far ar
 
 **Cost.** One more solution of a pool on wobbling links, and a dip if the floor proves too high.
 
-**Tests.** `tests/protocol/test_optimum_on_a_wobble.py`, in which the random wobble is an expected failure.
+A tester showed that dip on real processes. A link read 10.0 and 10.05 Mbps in turn, and 9.9 once at 45 s, and both its streams were then at their base layers for 0.46 s. Rounded readings often repeat their lowest value, so there the floor is too high far more often than once in 41 times.
+We kept the fix, since the old bug was worse. Without the one low reading, the old margin held that mesh at 91.5% of the optimum for good. The two histories are the same until 45 s, so no design passes both.
+Using the two lowest different values would bring that loss back.
+
+**Tests.** `tests/protocol/test_optimum_on_a_wobble.py`, in which the random wobble and that dip are expected failures.
