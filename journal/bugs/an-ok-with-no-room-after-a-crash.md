@@ -34,6 +34,8 @@ The air was full at the restart, so the home withdrew the stream, and even its r
 
 The 21 s wait came back with that last rule. The recovered stream had queued as if it had never waited, and took the turn of a start that was already being saved. It now queues like any start, and keeps no seats if its start is being repeated. Keeping none at all left a confirmed stream of chaos seed 70006752 stalled for 15 s.
 
-A repeat with no number, as from `curl`, was at first never refused. In chaos seed 1067 it then had no answer for 113 s. It now counts as the same request if it has the same asker, address and `asked_at`, and says that it has waited since then.
+A repeat with no number, as from `curl`, was at first never refused. In chaos seed 1067 it had no answer for 113 s. So for a while it counted as the same request if it had the same asker, address and `asked_at`, and had waited since then.
+A tester lost a confirmed start with that, in 4 runs of 6: a program called `start` again 0.1 s after its `ok`, and a busy home had kept the rank for its next group commit. Ranks no longer wait for a group.
+With the rule taken out, a saved scenario and chaos seed 1041 had starts that were never answered. In both, the home's own disk lacked the row, and no `ok` goes out before that has it. So the rule now holds only for such rows.
 
-**What is left.** A repeat with neither gets 503 while there is no room, which is an expected failure. A sender that sends the same body again within a second of its own `ok` could have its own stream refused, but only if every disk has also lost the rank that went out with that `ok`.
+**What is left.** Any other repeat with no number gets 503 while there is no room, which is an expected failure. A lost or restored disk lacks confirmed rows too, so the rule can still err if every replica has also lost the rank. Leaving out the disks that are known to be lost left both of those starts unanswered.

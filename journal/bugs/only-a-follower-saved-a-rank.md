@@ -19,6 +19,6 @@ With a follower's write gone, `test_versions.py` showed that a home whose count 
 
 **The tests.** `test_a_stream_that_ran_before_the_crash_has_its_rank_again_with_no_follower`, and the one on a first follower before it, in `tests/protocol/test_recovery.py`.
 
-**That second is gone.** The fix was undone with [another](an-ok-with-no-room-after-a-crash.md), and then made again. The rank now goes to the home's disk and its replicas in the step that gives the `ok`, or within 0.1 s at a home that makes over 100 changes a second. That write used to wait 1 s for a sync to share.
+**That second is gone.** The fix was undone with [another](an-ok-with-no-room-after-a-crash.md), and then made again. The rank now goes to the home's disk and its replicas in the step that gives the `ok`, even at a home that commits in groups. That write used to wait 1 s for a sync to share.
 What remains is a power cut of all of them before any has synced. Committing the rank before the `ok` would only move the doubt: a start that was never answered would then evict.
 Chaos seed 70006752 had such a cut, and an old disk at the home. Letting any follower restore the rank of a stream that the home's own disk lacked mended it. A tester then had an unanswered start evict a confirmed stream that way, in 3 runs of 3, so that was undone.

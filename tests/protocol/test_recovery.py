@@ -12,7 +12,7 @@ from airfare_lab import record
 from airfare_lab.audit import check
 from airfare_lab.scenario import Control, Crash, Heal, Hearing, Partition, Pause, Restart, Resume, Stop
 from airfare_lab.simulator import Simulation
-from airfare_lab.simulator.hazards import Habits, Hazards
+from airfare_lab.simulator.hazards import DiskState, DiskTrouble, Habits, Hazards
 from tests.protocol.internals import lower_limit
 from tests.protocol.meshes import LADDERS, ask, chain, kept_promises, link, mesh, rates, replies, start, wait
 
@@ -231,7 +231,7 @@ def test_a_start_is_not_refused_for_the_air_of_its_own_abandoned_path(back_s):
 
 def test_a_start_that_was_saved_before_a_crash_does_not_run_in_air_that_has_faded():
     links = [link("ab", ((0, 10), (9, 0.8))), link("aw", channel=2)]
-    simulation = Simulation(mesh(links, start(1, "ab", "old"), start(5, "ab", priority=1)))
+    simulation = Simulation(mesh(links, start(1, "ab", "old"), start(5, "ab", priority=1)), hazards=NUMBERED)
     simulation.hosts["a"].log_prices()  # as for any relay that the scenario crashes
 
     def crash_before_the_ok(host, output):
@@ -277,10 +277,9 @@ def crash_before_the_ok(simulation):
     return watcher
 
 
-@pytest.mark.parametrize("is_numbered", [False, True])
 @pytest.mark.parametrize("back_at", [25, 35])
-def test_a_start_that_was_saved_before_a_crash_evicts_nobody_if_its_sender_has_had_no_answer(back_at, is_numbered):
-    simulation = saved_but_not_answered(back_at, is_numbered=is_numbered)
+def test_a_start_that_was_saved_before_a_crash_evicts_nobody_if_its_sender_has_had_no_answer(back_at):
+    simulation = saved_but_not_answered(back_at, is_numbered=True)
     lines = simulation.finish()
     assert check(simulation.scenario, lines) == {}
     assert [reply.result for reply in replies(lines)] == ["ok", "refused"]
@@ -288,10 +287,16 @@ def test_a_start_that_was_saved_before_a_crash_evicts_nobody_if_its_sender_has_h
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/an-ok-with-no-room-after-a-crash.md")
-def test_an_interrupted_start_with_no_room_is_refused_although_it_gives_neither_its_number_nor_its_wait():
-    simulation, request = with_its_sender_away()
-    simulation.run_until(25.1)
-    assert ask(simulation, "a", request).result is Result.REFUSED
+def test_an_interrupted_start_with_no_room_is_refused_although_it_has_no_number():
+    assert [reply.result for reply in replies(saved_but_not_answered(25).finish())] == ["ok", "refused"]
+
+
+@pytest.mark.parametrize("back_at", [25, 35])
+def test_an_interrupted_start_with_no_number_and_no_room_gets_no_ok_and_evicts_nobody(back_at):
+    simulation = saved_but_not_answered(back_at)
+    lines = simulation.finish()
+    assert check(simulation.scenario, lines).keys() <= {"answer"}
+    assert (len(replies(lines)), states(lines, "other")) == (1, [State.ACTIVE])
 
 
 def ask_with_numbers(simulation, request):
@@ -331,7 +336,7 @@ def test_an_interrupted_start_that_has_been_listed_is_not_refused():
 def test_a_start_whose_ok_may_have_arrived_is_not_withdrawn_for_another_request(repeat):
     simulation, request = with_its_sender_away(Stop(40, "other"), is_numbered=True)
     simulation.run_until(25.1)
-    request = replace(request, waited_s=30 if "asker" in repeat else 20)
+    request = replace(request, waited_s=30)
     if repeat == "a late copy":
         assert [ask(simulation, "a", request).result for _ in range(2)] == [Result.NUMBERED] * 2
     else:
@@ -634,3 +639,18 @@ def test_a_follower_that_shows_nothing_gives_no_rank_to_an_unanswered_start_that
     simulation.run_until(35)
     assert ask(simulation, "a", stream.Refresh("s")).grant.state is State.STALLED
     assert states(simulation.finish(), "other") == [State.ACTIVE]
+
+
+def test_a_home_that_commits_in_groups_still_sends_a_rank_along_with_its_ok(monkeypatch):
+    monkeypatch.setattr("airfare.protocol.ledger.constants.BUSY_FACTS_PER_S", 0.1)
+    monkeypatch.setattr("airfare.protocol.ledger.constants.GROUP_COMMIT_S", 1)  # longer than a commit on these hops
+    simulation, _ = answered_before_the_crash(followed=False, crash_after_s=0)
+    simulation.run_until(40)
+    assert simulation.relay("a").session("s").grant.state is State.ACTIVE
+
+
+def test_a_start_that_never_reached_its_homes_disk_is_refused_after_a_crash_although_it_has_no_number():
+    links = [link("ab", ((0, 10), (9, 0.3))), link("aw", channel=2)]
+    scenario = mesh(links, start(5, "ab"), Crash(8, "a"), Restart(12, "a"))
+    lines = Simulation(scenario, Hazards(disks=(DiskTrouble("a", 4, 9, DiskState.FULL),))).finish()
+    assert [reply.result for reply in replies(lines)] == ["refused"]
