@@ -15,7 +15,7 @@ A valley of the brief's size has 246 zones, of which over 220 are joined, so it 
 
 - One search from the largest stream and one from the smallest are joined at each stream, which gives all tolls at once. So the limit on layers is gone.
 - Of a crowd, up to 32 streams are bargained for, and they stay on the shortlist. The rest of each route count as one.
-- Each steward solves the joint problem of the zones whose bulletins it has, and adds a surcharge to layers beyond that solution. Those bulletins were being sent already. A crowded zone, or a gate's, now states a part that binds nobody.
+- Each steward solves the joint problem of the zones whose bulletins it has, and adds a surcharge to layers beyond that solution. A crowded zone, or a gate's, now states a part that binds nobody.
 - After 3.5 s a zone moves without the layers that are still in dispute, if that gains 1%.
 
 The 95% still rests on measurement. Nothing proves that neighbours' advice agrees.
@@ -32,5 +32,8 @@ The 95% still rests on measurement. Nothing proves that neighbours' advice agree
 | With advice | All of 17 reached 98.7% or more, in at most 17 s. Then 29 fresh small meshes, each beside 26 more zones, reached 99.9%. |
 | A crowd's lesser streams keep their layers | One of five crowded meshes stayed at 93.7%. Counting them by route gave 94.6%. |
 | The same with a steady shortlist, no negligible streams, and partial moves | That mesh reached 99.9%, and ten crowded ones 96.9% or more, within 10 s. The three were not measured apart. |
+
+**Cost.** A mesh that is too large for a pool now floods its zones' parts as well as their neighbours, once each time that its air becomes still.
+In one simulated calm of 150 relays and 60 s, control traffic rose from 12.6 to 15.8 kbps, and that of the busiest relay from 121 to 171. The picture and the switches stayed the same. Three simulated evenings sent no bulletin and made no search.
 
 **Tests.** The tests of `tests/protocol/test_optimum_across_zones.py` that name a pool. Six of their ten cases failed before.

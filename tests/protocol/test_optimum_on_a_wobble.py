@@ -5,6 +5,7 @@ from random import Random
 import pytest
 
 from tests.protocol.meshes import kept_promises, link, mesh, rates, start
+from tests.protocol.still_meshes import lowest_share_of_the_optimum
 
 LADDERS = {"two": ((500, 50.0), (4000, 90.0))}
 
@@ -53,4 +54,4 @@ def test_the_better_of_two_layers_is_granted_if_it_fits_at_every_reading():
     strict=True, raises=AssertionError, reason="see journal/bugs/utility-stayed-low-on-wobbling-links.md"
 )
 def test_utility_does_not_dip_at_a_late_reading_under_the_floor_of_a_wobble():
-    kept_promises(two_large_layers(at_45_s=9.9))
+    assert lowest_share_of_the_optimum(two_large_layers(at_45_s=9.9)) > 0.95
