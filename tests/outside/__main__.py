@@ -109,9 +109,10 @@ def judge(run: Run, folder: Path) -> Outcome:
             f"  The clients ran late {len(record.lags)} times, by up to {max(s for _, s in record.lags):.2f} s."
         )
     kinds = {kind for kind, _ in found}
-    verdict = "wrong" if "wrong" in kinds else "hung" if record.hung else "late" if kinds else "kept"
+    verdict = "wrong" if "wrong" in kinds else "hung" if record.hung else "late" if "late" in kinds else None
+    verdict = verdict or ("excused" if kinds else "kept")
     tally[verdict] = 1
-    headline = f"{run.name:42} {verdict if verdict == 'kept' else verdict.upper():6} {record.ended:4.0f} s"
+    headline = f"{run.name:42} {verdict if verdict == 'kept' else verdict.upper():7} {record.ended:4.0f} s"
     return "\n".join([f"{headline} {tally['requests']:6} requests {tally['faults']:4} faults", *lines]), tally
 
 
@@ -160,7 +161,7 @@ def main(options: argparse.Namespace) -> int:
     print(f"Its {len(os.sched_getaffinity(0))} cores were {busy:.0%} busy, and the host stole {stolen:.2%}.")
     print(", ".join(f"{total[key]} {key}" for key in ("runs", "requests", "faults", "lost disks")))
     print("{kept} runs kept every promise, {wrong} had a wrong answer, {late} were only late".format_map(total), end="")
-    print(f", {total['hung']} hung, and {total['unplayed']} could not be played.")
+    print(", {excused} were excused by harsh air, {hung} hung, and {unplayed} could not be played.".format_map(total))
     return 1 if total["wrong"] or total["hung"] or total["unplayed"] else 3 if total["late"] else 0
 
 

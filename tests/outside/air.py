@@ -318,7 +318,7 @@ def _paths_run(story: Story, since: float, until: float) -> set[tuple[str, ...]]
 
 def moves(history: History) -> Iterator[Case]:
     """When a link is repaired, no stream stalls if every base layer fits on its old and its new route at once."""
-    for name, story in history.stories.items() if history.valley.reroutes and not history.valley.harsh else ():
+    for name, story in history.stories.items() if history.valley.reroutes else ():
         for (_, before), (t, grant) in pairwise(story.applied):
             has_stalled = before and before.state == "active" and grant and grant.state == "stalled"
             if has_stalled and _only_repairs(history, before.path, t - RESUME_S, t):

@@ -534,7 +534,18 @@ def test_a_reply_is_due_on_harsh_air_too():
     record = honest()
     record.valley = replace(record.valley, loss=0.2)
     ask(record, 50, "why", "ok", ended=62.5)
-    assert list(verdict.breaches(History(record))) == [("late", "replies")]
+    assert list(verdict.breaches(History(record))) == [("excused", "answers"), ("late", "replies")]
+
+
+@pytest.mark.parametrize("lie", LIES)
+def test_harsh_air_hides_no_lie_and_excuses_no_overload_or_stale_rate(lie):
+    promise, doctor = LIES[lie]
+    record = honest()
+    doctor(record)
+    record.valley = replace(record.valley, loss=0.2)
+    kinds = {kind for kind, _ in verdict.breaches(History(record), (promise,))}
+    assert kinds
+    assert kinds == {"wrong"} or promise not in (air.overload, air.long_overloads, *timely.STALLS)
 
 
 def test_a_breach_is_reported_with_its_promises_and_its_size():

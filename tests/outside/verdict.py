@@ -9,18 +9,18 @@ from .history import History
 from .record import Case
 
 PROMISES = (*always.PROMISES, *air.PROMISES, *timely.PROMISES, *steady_states.PROMISES)
-NEED_GOOD_AIR = (*timely.STALLS, *timely.MESH_TIMES, *steady_states.PROMISES, air.long_overloads)
+NEED_GOOD_AIR = (*timely.MESH_TIMES, *steady_states.PROMISES, air.moves)
+"""A relay that lacks news can wait or stall a stream, which costs these. So harsh air excuses nothing else."""
 PROMISE_LIST = Path(__file__).parents[2] / "docs/promise-list.md"
 
 
 def breaches(history: History, only: tuple[Callable, ...] = ()) -> dict[tuple[str, str], list[Case]]:
-    """By "wrong" or "late", and the promise's name. Times are promised only up to 180 ms a hop and 5% of loss."""
+    """By "wrong", "late" or "excused", and the promise's name. Harsh air has over 180 ms a hop, or 5% of loss."""
     found: dict[tuple[str, str], list[Case]] = {}
     for promise in only or PROMISES:
-        if promise in NEED_GOOD_AIR and history.valley.harsh:
-            continue
+        is_excused = promise in NEED_GOOD_AIR and history.valley.harsh
         for case in sorted((case for case in promise(history) if not case.kept), key=lambda case: case.t):
-            kind = "late" if case.late or promise in timely.TIMES else "wrong"
+            kind = "excused" if is_excused else "late" if case.late or promise in timely.TIMES else "wrong"
             found.setdefault((kind, promise.__name__), []).append(case)
     return found
 

@@ -69,18 +69,24 @@ def figure_rows(verdict: Verdict) -> list[tuple[str, str, str]]:
     return [(name, f"{value:.4g}", FIGURES[name]) for name, value in figures if value is not None]
 
 
+def exemption(verdict: Verdict, name: str) -> str:
+    """What to show for a promise that the run is not held to."""
+    return f"excused {len(verdict.excused[name])}x" if name in verdict.excused else "not judged"
+
+
 def headline(verdict: Verdict) -> str:
     outcome = (
         f"broken promises ({', '.join(verdict.broken)})" if verdict.broken else "every promise that was judged is kept"
     )
-    return f"{verdict.scenario}: {outcome}"
+    excused = ", ".join(name for name, cases in verdict.excused.items() if cases)
+    return f"{verdict.scenario}: {outcome}" + (f"; bad air excuses breaches of {excused}" if excused else "")
 
 
 def render(verdict: Verdict) -> RenderableType:
     promises = Table("promise", "verdict", "", box=box.SIMPLE_HEAD)
     for name, meaning in PROMISES.items():
         if (cases := verdict.breaches.get(name)) is None:
-            promises.add_row(name, "not judged", meaning, style="dim")
+            promises.add_row(name, exemption(verdict, name), meaning, style="dim")
         elif cases:
             shown = "\n".join(f"at {case.t:.2f} s: {case.what}" for case in cases[:SHOWN])
             promises.add_row(name, f"BROKEN {len(cases)}x", Text(shown), style="red")

@@ -22,16 +22,17 @@ from airfare_lab.scenario import Scenario
 
 MAX_LOSS = 0.05
 MAX_HOP_MS = 180
-TIMELESS = {"base", "version", "durability", "prices", "driver"}
-"""The promises that are checked however much control datagrams are lost or delayed."""
-ABOUT_STARTS = {"squeezed", "preemption"}
-"""So are these, if capacities are known: bad air excuses no squeezed start and no eviction."""
+COSTS_OF_CAUTION = frozenset({"refusal", "resume", "stall", "answer", "optimum"})
+"""What a relay gives up when it waits or refuses for want of news. It always can, so bad air excuses nothing else."""
+NEED_NO_CAPACITIES = {"base", "version", "durability", "prices", "driver"}
+"""The promises that can be checked on 802.11, where no record has the true capacities."""
 
 
 class Verdict(Struct, frozen=True):
     scenario: str
     breaches: dict[str, list[Breach]]  # for each promise that was judged, earliest first
     figures: Figures
+    excused: dict[str, list[Breach]] = {}  # for each promise that does not hold under this much loss or delay
 
     @property
     def broken(self) -> dict[str, list[Breach]]:
@@ -56,8 +57,10 @@ class Audit:
 
     @cached_property
     def verdict(self) -> Verdict:
-        breaches = self.judge(all_promises=_is_timely(self.run))
-        return Verdict(self.run.scenario.name, breaches, measure(self.run, self.loads, self.queues, self.utility))
+        breaches = self.judge(all_promises=not on_wifi(self.run))
+        excused = {name: breaches.pop(name) for name in sorted(breaches.keys() & _excused(self.run))}
+        figures = measure(self.run, self.loads, self.queues, self.utility)
+        return Verdict(self.run.scenario.name, breaches, figures, excused)
 
     def judge(self, *, all_promises: bool) -> dict[str, list[Breach]]:
         run, bases = self.run, BaseLoads(self.run)
@@ -80,15 +83,15 @@ class Audit:
             "driver": driver(run),
         }
         if not all_promises:
-            judged = TIMELESS if on_wifi(run) else TIMELESS | ABOUT_STARTS
-            judges["preemption"] = preemptions.evictions()
+            judged = NEED_NO_CAPACITIES if on_wifi(run) else judges.keys() - _excused(run)
             judges = {name: cases for name, cases in judges.items() if name in judged}
         return {name: sorted(set(cases)) for name, cases in judges.items()}
 
 
-def _is_timely(run: Run) -> bool:
+def _excused(run: Run) -> frozenset[str]:
     control = run.scenario.control
-    return not on_wifi(run) and control.loss <= MAX_LOSS and control.hop_delay_ms + control.jitter_ms <= MAX_HOP_MS
+    is_timely = control.loss <= MAX_LOSS and control.hop_delay_ms + control.jitter_ms <= MAX_HOP_MS
+    return frozenset() if is_timely else COSTS_OF_CAUTION
 
 
 def audit(scenario: Scenario, lines: Sequence[Line], *, optimum: bool = True, cores: int | None = None) -> Verdict:
@@ -99,6 +102,5 @@ def audit(scenario: Scenario, lines: Sequence[Line], *, optimum: bool = True, co
 # times there. Turn it on if the caller applies its own excuses, as chaos does. See journal/what-chaos-found.md.
 def check(scenario: Scenario, lines: Sequence[Line], *, all_promises: bool = False) -> dict[str, list[Breach]]:
     """Returns the broken promises, with no optimum or figures. `all_promises` ignores the limits on loss and delay."""
-    audited = Audit(scenario, lines, optimum=False)
-    breaches = audited.judge(all_promises=all_promises or _is_timely(audited.run))
+    breaches = Audit(scenario, lines, optimum=False).judge(all_promises=all_promises)
     return {promise: cases for promise, cases in breaches.items() if cases}

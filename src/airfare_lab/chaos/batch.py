@@ -43,6 +43,7 @@ class Outcome(Struct, frozen=True):
     lines: list[Line]
     waiting: Sequence[Breach] = ()  # the requests that waited for dead neighbours, which is a known issue
     late: Sequence[Breach] = ()  # the starts that waited too long beside unseen seats, which is a known issue
+    excused: Mapping[str, list[Breach]] = {}  # by promise: the waits and refusals that a hazard explains
     seen: Mapping[Cue, float] = {}  # when each cue came, if the run was a replay
 
     @property
@@ -139,12 +140,12 @@ def _finish(trial: Trial, simulation: Simulation, prolong: bool) -> Outcome:
             _wait_for_late_answers(simulation)
         check(simulation.scenario)  # since a cue that has moved may restart a relay twice
         lines = simulation.finish()
-        broken = judge(replace(trial, hazards=simulation.hazards), simulation.scenario, lines)
+        broken, excused = judge(replace(trial, hazards=simulation.hazards), simulation.scenario, lines)
     except Exception:
-        broken = {"error": [Breach(simulation.now, traceback.format_exc())]}
+        broken, excused = {"error": [Breach(simulation.now, traceback.format_exc())]}, {}
     played = replace(trial, scenario=simulation.scenario, hazards=simulation.hazards)
     waiting, late = broken.pop(WAITING, []), broken.pop(LATE, [])
-    return Outcome(played, broken, lines, waiting, late)
+    return Outcome(played, broken, lines, waiting, late, excused)
 
 
 def _wait_for_late_answers(simulation: Simulation) -> None:
@@ -195,6 +196,8 @@ class Tally:
         self.wrong = 0  # of those that failed; the others were only late
         self.waiting = 0
         self.late = 0
+        self.excused = 0
+        self._excuses: Counter[str] = Counter()  # the runs in which each promise was excused
         self._climates: dict[str, Counter[Climate]] = defaultdict(Counter)  # by broken promise
 
     def add(self, outcome: Outcome) -> None:
@@ -203,15 +206,19 @@ class Tally:
         self.wrong += outcome.is_wrong
         self.waiting += bool(outcome.waiting)
         self.late += bool(outcome.late)
+        self.excused += bool(outcome.excused)
+        self._excuses.update(outcome.excused.keys())
         for promise in outcome.broken:
             self._climates[promise][outcome.trial.climate] += 1
 
     def __str__(self) -> str:
+        excuses = ", ".join(f"{promise} in {count}" for promise, count in self._excuses.most_common())
         known = [
             f"In {count} of {self.runs} runs {what}."
             for count, what in (
                 (self.waiting, "a request had no answer until dead relays were back"),
                 (self.late, "a start was answered late, beside a silent or restarted relay"),
+                (self.excused, f"bad air, a bad disk, a bad clock or a starved relay excused a breach ({excuses})"),
             )
             if count
         ]

@@ -1,6 +1,7 @@
-"""Audits a chaos run, and leaves out the breaches that the trial's hazards excuse."""
+"""Audits a chaos run, and sets apart the breaches that the trial's hazards excuse."""
 
 from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 from airfare.model.stream import State
 from airfare_lab.audit import Audit
@@ -12,7 +13,7 @@ from airfare_lab.audit.saving import comebacks, prices
 from airfare_lab.audit.signal import INSTANT_S
 from airfare_lab.audit.streams import Exchange, History
 from airfare_lab.chaos.dead import WAITING, ends_of_outages, may_wait
-from airfare_lab.chaos.trial import AFTERMATH_S, Climate, Trial
+from airfare_lab.chaos.trial import AFTERMATH_S, Trial
 from airfare_lab.record import Line, Rate
 from airfare_lab.scenario import Scenario
 
@@ -21,6 +22,13 @@ RECOVERING_S = 60.0
 LATE = "late"
 """Listed like a promise: the starts that were answered late, or not at all, for want of room beside unseen seats."""
 ABOUT_LATENESS = frozenset({"answer", "resume", "stall"})
+
+
+class Findings(NamedTuple):
+    """The breaches of a run, by promise."""
+
+    broken: dict[str, list[Breach]]
+    excused: dict[str, list[Breach]]  # by one of the trial's hazards
 
 
 def is_lateness(promise: str, breach: Breach, lines: Sequence[Line]) -> bool:
@@ -35,9 +43,8 @@ def is_lateness(promise: str, breach: Breach, lines: Sequence[Line]) -> bool:
     return promise in ABOUT_LATENESS and not is_false_stall
 
 
-def judge(trial: Trial, scenario: Scenario, lines: Sequence[Line]) -> dict[str, list[Breach]]:
-    """Returns the breaches of each broken promise."""
-    optimum = trial.policy == "airfare" and trial.climate not in (Climate.HARSH, Climate.HARSH_STEADY)
+def judge(trial: Trial, scenario: Scenario, lines: Sequence[Line]) -> Findings:
+    optimum = trial.policy == "airfare"
     audit = Audit(scenario, lines, optimum=optimum, cores=1)
     breaches = audit.judge(all_promises=True)
     bases = BaseLoads(audit.run)
@@ -45,8 +52,11 @@ def judge(trial: Trial, scenario: Scenario, lines: Sequence[Line]) -> dict[str, 
     evictions = Preemptions(audit.run, bases).evictions(ranks_are_known=not trial.rank_upsets)
     breaches["eviction"] = [each for each in evictions if trial.excuses("preemption", each.t)]
     broken = {name: [each for each in cases if not trial.excuses(name, each.t)] for name, cases in breaches.items()}
+    found = (breaches | {"answer": late}).items()
+    excused = {name: [each for each in cases if trial.excuses(name, each.t)] for name, cases in found}
     broken[LATE] = [] if broken["answer"] else [each for each in late if not trial.excuses("answer", each.t)]
     broken["prices"] = list(prices(comebacks(audit.run, trial.unable_to_save)))
+    excused["prices"] = [] if broken["prices"] else breaches["prices"]
     broken["recovery"], broken[WAITING], planned_end = [], [], trial.timetable.duration_s
     for end in sorted({planned_end, scenario.duration_s, *ends_of_outages(audit.run, planned_end)}):
         if not trial.excuses("stall", end):
@@ -54,7 +64,7 @@ def judge(trial: Trial, scenario: Scenario, lines: Sequence[Line]) -> dict[str, 
                 broken[promise].append(breach)
         if not trial.excuses("resume", end):
             broken["recovery"] += Preemptions(audit.run, BaseLoads(audit.run)).resume(not_before=end - 1)
-    return {promise: cases for promise, cases in broken.items() if cases}
+    return Findings(*({promise: cases for promise, cases in kind.items() if cases} for kind in (broken, excused)))
 
 
 def _blame(run: Run, stream: History, exchange: Exchange, end: float) -> str:

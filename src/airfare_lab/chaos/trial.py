@@ -11,6 +11,7 @@ from msgspec.structs import fields, replace
 
 from airfare.protocol.constants import PROBE_S
 from airfare.protocol.zones.constants import SAVE_PERIOD_S
+from airfare_lab.audit.verdict import COSTS_OF_CAUTION
 from airfare_lab.chaos import long_routes, many_paths, meshes, rivals, trunks, workload, zones
 from airfare_lab.chaos.cues import Cued
 from airfare_lab.chaos.timetable import Timetable, draw_timetable
@@ -44,8 +45,6 @@ _ODDS = {
 }
 _ODDS_FOR_STEWARDS = {Climate.FAIR: 12, Climate.STARVED: 4, Climate.BAD_DISKS: 1, Climate.ONE_WAY: 2, Climate.HARSH: 1}
 
-_ABOUT_RESERVATIONS = frozenset({"overload", "queue"})
-_ABOUT_TIME = frozenset({"refusal", "preemption", "resume", "stale", "stall", "answer", "optimum"})
 _ABOUT_RANK = frozenset({"preemption", "resume"})
 _NEED_A_DISK = frozenset({"refusal", "stall", "answer"})
 _LISTING = frozenset({"driver"})
@@ -69,7 +68,7 @@ class Trial(Struct, frozen=True):
     hazards: Hazards
     policy: str = "airfare"  # any other is judged on every promise but `optimum`
     cued: tuple[Cued, ...] = ()  # what happens at cues, besides the scenario's own events
-    bystanders: tuple[str, ...] = ()  # no stream can cross these relays, so starving one excuses no overload
+    bystanders: tuple[str, ...] = ()  # no stream can cross these relays
 
     def excuses(self, promise: str, t: float) -> bool:
         return any(promise in excuse.promises and excuse.begin <= t <= excuse.end for excuse in self._excuses())
@@ -85,21 +84,17 @@ class Trial(Struct, frozen=True):
         return min((each.begin for each in troubles if each.begin <= crash <= each.end + SAVE_PERIOD_S), default=crash)
 
     def _excuses(self) -> list[Excuse]:
-        """Nothing excuses `base`, `version`, `durability`, `squeezed` or an `eviction`."""
+        """Nothing excuses `base`, `overload`, `queue`, `stale`, `version`, `durability`, `squeezed` or `eviction`."""
         hazards = self.hazards
         overworked = [Excuse(_LISTING, slow.begin - AFTERMATH_S, slow.end) for slow in hazards.processors]
-        if self.climate is Climate.HARSH:
-            return [Excuse(_ABOUT_TIME | _ABOUT_RESERVATIONS), *overworked]
-        if self.climate is Climate.HARSH_STEADY:
-            return [Excuse(_ABOUT_TIME), *overworked]
+        if self.climate in (Climate.HARSH, Climate.HARSH_STEADY):
+            return [Excuse(COSTS_OF_CAUTION), *overworked]
         spans = [(each.begin, each.end) for each in hazards.losses] + [(each.begin, each.end) for each in hazards.disks]
         starved = hazards.processors if self.climate is Climate.STARVED else ()
         spans += [(each.begin, each.end + each.longest_s) for each in starved]
-        carriers = [each for each in starved if each.relay not in self.bystanders]
         return [
-            *(Excuse(_ABOUT_TIME, slow.begin, slow.end + AFTERMATH_S) for slow in starved),
-            *(Excuse(_ABOUT_RESERVATIONS, slow.begin, slow.end + AFTERMATH_S) for slow in carriers),
-            *(Excuse(_ABOUT_TIME | _ABOUT_RESERVATIONS, loss.begin, loss.end + AFTERMATH_S) for loss in hazards.losses),
+            *(Excuse(COSTS_OF_CAUTION, slow.begin, slow.end + AFTERMATH_S) for slow in starved),
+            *(Excuse(COSTS_OF_CAUTION, loss.begin, loss.end + AFTERMATH_S) for loss in hazards.losses),
             *(Excuse(_NEED_A_DISK, trouble.begin, trouble.end + AFTERMATH_S) for trouble in hazards.disks),
             *(Excuse(_LISTING, begin - AFTERMATH_S, end) for begin, end in spans),
             *(Excuse(_ABOUT_RANK, t) for t in self.rank_upsets),

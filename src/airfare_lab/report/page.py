@@ -8,7 +8,7 @@ from string import Template
 from matplotlib import rc_context
 
 from airfare_lab.audit import Audit, Verdict
-from airfare_lab.audit.table import PROMISES, figure_rows, headline
+from airfare_lab.audit.table import PROMISES, exemption, figure_rows, headline
 from airfare_lab.report.plots import Plot, plots
 
 SHOWN = 10  # cases of each broken promise
@@ -31,7 +31,7 @@ def page(audit: Audit) -> str:
 def _promise(verdict: Verdict, name: str) -> str:
     cases = verdict.breaches.get(name)
     if cases is None:
-        return f"<tr><th>{name}<td>not judged<td>{PROMISES[name]}"
+        return f"<tr><th>{name}<td>{exemption(verdict, name)}<td>{PROMISES[name]}"
     if not cases:
         return f'<tr><th>{name}<td class="kept">✓ kept<td>{PROMISES[name]}'
     shown = "".join(f"<li>at {case.t:.2f} s: {escape(case.what)}" for case in cases[:SHOWN])

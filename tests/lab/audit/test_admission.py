@@ -115,7 +115,7 @@ def test_bad_air_excuses_no_squeezed_start(story):
     story.link("ab", mbps=0.9)
     story.start(1, "s", "ab")
     story.start(10, "t", "ab")
-    assert story.broken() == {"squeezed"}
+    assert story.broken() == {"squeezed", "overload", "queue"}
 
 
 def test_a_preempted_stream_keeps_its_seat_too(story):

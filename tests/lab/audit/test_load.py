@@ -102,9 +102,11 @@ def test_a_start_that_does_not_fit_is_squeezed_in(story):
     assert story.broken() == {"overload", "squeezed"}
 
 
-def test_promises_about_time_are_not_judged_under_heavy_loss(story):
+def test_heavy_loss_excuses_a_wait_which_is_counted_and_no_overload(story):
     story.control = Control(loss=0.2)
     story.link("ab", mbps=4.1)
     story.start(1, "s", "ab", 4000)
     story.rate(3, "s", 3999)
-    assert story.broken() == {"base"}
+    story.start(2, "slow", "de", wait=11)
+    assert story.broken() == {"base", "overload"}
+    assert len(story.verdict().excused["answer"]) == 1

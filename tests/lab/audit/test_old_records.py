@@ -15,7 +15,7 @@ RECORDS = Path(__file__).with_name("records")
     [
         ("guard-away", {"squeezed", "preemption"}),
         ("fade-elsewhere", {"squeezed", "preemption"}),
-        ("bad-air", {"squeezed", "preemption"}),
+        ("bad-air", {"squeezed", "preemption", "overload"}),
         ("prices-dropped", {"prices"}),
     ],
 )

@@ -68,12 +68,11 @@ def test_the_meshes_include_wide_flat_ones_and_ones_with_relays_that_no_stream_c
     assert max(flat_diameters) > 5 and any(trial.bystanders for trial in trials)
 
 
-@pytest.mark.parametrize(("bystanders", "is_excused"), [((), True), (("b",), False)])
-def test_a_starved_relay_excuses_an_overload_only_if_a_stream_can_cross_it(bystanders, is_excused):
+def test_a_starved_relay_excuses_a_wait_for_a_while_and_never_an_overload():
     hazards = Hazards(processors=(SlowProcessor("b", 10, 15, event_s=1, longest_s=3),))
-    trial = replace(draw_trial(zones.SEEDS[0]), climate=Climate.STARVED, hazards=hazards, bystanders=bystanders)
-    assert [trial.excuses("overload", t) for t in (9, 12, 28)] == [False, is_excused, False]
-    assert trial.excuses("answer", 12) and not trial.excuses("squeezed", 12)
+    trial = replace(draw_trial(zones.SEEDS[0]), climate=Climate.STARVED, hazards=hazards)
+    assert [trial.excuses("answer", t) for t in (9, 12, 28)] == [False, True, False]
+    assert not trial.excuses("overload", 12) and not trial.excuses("squeezed", 12)
 
 
 @pytest.mark.slow

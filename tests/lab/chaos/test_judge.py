@@ -2,12 +2,13 @@ import pytest
 
 from airfare.model.stream import State
 from airfare_lab.audit import check
+from airfare_lab.chaos import Outcome, Tally
 from airfare_lab.chaos.judge import LATE, is_lateness, judge
 from airfare_lab.chaos.timetable import Timetable
-from airfare_lab.chaos.trial import Climate, Trial
+from airfare_lab.chaos.trial import Climate, Trial, draw_trial
 from airfare_lab.record import Prices
 from airfare_lab.scenario import Pause, Resume
-from airfare_lab.simulator.hazards import ClockJump, DiskState, DiskTrouble, Habits, Hazards, OneWayLoss
+from airfare_lab.simulator.hazards import ClockJump, DiskState, DiskTrouble, Habits, Hazards, OneWayLoss, SlowProcessor
 from tests.lab.audit.story import Story
 
 
@@ -29,12 +30,42 @@ def test_old_prices_are_excused_only_by_the_disk_that_could_not_save_newer_ones(
     scenario, lines = story.files()
     hazards = Hazards(disks=(DiskTrouble(relay, begin, end, DiskState.FULL),))
     trial = Trial(Climate.BAD_DISKS, Timetable(((0, 45),), 60, 60), scenario, hazards)
-    assert judge(trial, scenario, lines).keys() == broken
+    assert judge(trial, scenario, lines).broken.keys() == broken
+
+
+def findings(story, climate=Climate.FAIR, hazards=None):
+    scenario, lines = story.files()
+    return judge(Trial(climate, Timetable(((0, 45),), 60, 60), scenario, hazards or Hazards()), scenario, lines)
 
 
 def judged(story, climate=Climate.FAIR, hazards=None):
-    scenario, lines = story.files()
-    return judge(Trial(climate, Timetable(((0, 45),), 60, 60), scenario, hazards or Hazards()), scenario, lines).keys()
+    return findings(story, climate, hazards).broken.keys()
+
+
+EVERY_HAZARD = Hazards(
+    losses=(OneWayLoss("a", "b", 5, 40, 1),),
+    disks=(DiskTrouble("a", 5, 40, DiskState.FULL),),
+    jumps=(ClockJump("a", 5, 3600),),
+    processors=(SlowProcessor("b", 5, 40, 0.1, longest_s=3),),
+)
+
+
+@pytest.mark.parametrize("climate", Climate)
+def test_no_hazard_excuses_a_stale_rate_or_an_overload(climate):
+    story = Story(duration_s=60)
+    story.link("ab", (20, 0.2))
+    story.start(1, "s", "abc")
+    story.fault(Pause(10, "c"))
+    assert judged(story, climate, EVERY_HAZARD) >= {"stale", "overload", "queue"}
+
+
+def test_a_wait_that_harsh_air_excuses_is_counted_and_shown():
+    story = Story(duration_s=40)
+    story.start(1, "s", "ab", wait=20)
+    broken, excused = findings(story, Climate.HARSH)
+    tally = Tally()
+    tally.add(Outcome(draw_trial(1), broken, [], excused=excused))
+    assert not broken and "excused a breach (answer in 1)" in str(tally)
 
 
 @pytest.mark.parametrize("climate", [Climate.ONE_WAY, Climate.HARSH, Climate.HARSH_STEADY])
@@ -44,7 +75,7 @@ def test_bad_air_excuses_no_squeezed_start_and_no_eviction(climate):
     story.start(1, "humble", "ab")
     story.tell(20.2, "humble", State.PREEMPTED)
     story.start(20, "grand", "ab", priority=5)
-    assert judged(story, climate, Hazards(losses=(OneWayLoss("a", "b", 15, 25, 1),))) >= {"squeezed", "eviction"}
+    assert judged(story, climate, Hazards(losses=(OneWayLoss("a", "b", 15, 25, 1),))) >= {"squeezed", "preemption"}
 
 
 def test_a_stale_rate_is_wrong_and_not_only_late():
