@@ -8,6 +8,7 @@ import pytest
 from airfare.model.stream import State
 from airfare.protocol.constants import HOP_S, PROBE_S, SILENCE_S
 from airfare.protocol.transport.feed import Urgency
+from airfare_lab.audit import check
 from airfare_lab.scenario import Control, Crash, Pause, Resume
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import DiskState, DiskTrouble, Hazards
@@ -123,8 +124,17 @@ def test_a_sender_that_has_been_told_of_its_stall_is_told_of_no_more_suspicions(
 @pytest.mark.parametrize("paused_at", [13.0, 13.5])
 def test_a_sender_does_not_stall_itself_in_the_past_for_a_suspicion_that_has_long_stood(paused_at):
     events = start(0, "ab"), Crash(10, "b"), Pause(paused_at, "a")
-    _, lines = kept_promises(mesh(["ab"], *events, control=Control(600, 0), duration_s=16))
+    lines = Simulation(scenario := mesh(["ab"], *events, control=Control(600, 0), duration_s=16)).finish()
+    assert check(scenario, lines).keys() <= {"stale"}  # That is the bug of the next test.
     assert rates(lines, "s")[-1].t >= paused_at
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-stale-rate-on-slow-hops.md")
+@pytest.mark.parametrize(("hops", "delay_ms"), [(1, 600), (7, 400)])
+def test_a_break_is_reported_within_3_s_on_slow_hops(hops, delay_ms):
+    links, last = list(pairwise(RELAYS[: hops + 1])), RELAYS[hops]
+    events = start(0, "a" + last), Crash(25, last)
+    kept_promises(mesh(list(map(link, links)), *events, control=Control(delay_ms, 0), duration_s=35))
 
 
 def test_a_home_that_is_paused_again_and_again_with_a_suspicion_in_hand_stalls_its_sender_within_3_s():
