@@ -15,6 +15,8 @@ Bargains and searches rest in proportion to the time that they took, so that eac
 
 Nine meshes on a thirtieth of a core then reached 99.7% or more, within 11.2 s. Before, one never reached 95%, and two took over 22 s.
 
+Both outside runs, played once more on the same three cores, were at 99.6% or more in all six steady states. They still broke other promises: an overload lasted 2.6 s, and stalls were reported up to 0.22 s late.
+
 **Cost.** An overworked steward's groups are full while an agreement stands, so the first fade or start after a calm costs it a cut.
 
 **Tests.** `test_stewards_on_a_thirtieth_of_a_core_reach_the_optimum` and `test_stewards_whose_neighbours_stay_overworked_reach_the_optimum`, in `tests/protocol/test_optimum_across_zones.py`.
