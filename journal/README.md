@@ -95,6 +95,7 @@ older ones use older names, and their figures are of the commits that they name.
 | [a-region-on-several-machines](a-region-on-several-machines.md) | Do 8,000 relays, and every `ok`, survive a power cut? | Yes, but streams take 8 to 10 s to come back. |
 | [upgrading-a-running-mesh-to-2.0](upgrading-a-running-mesh-to-2.0.md) | Does an upgrade under load lose anything? | No, and no household is held down if gates go first. |
 | [changed-tests-of-2.0](changed-tests-of-2.0.md) | Which fault tests changed, and are they as strict? | See its verdicts. |
+| [the-proved-limits-judged](the-proved-limits-judged.md) | Which "proved limits" are really proved? | Eleven stand, and thirteen are bugs. |
 | [changed-tests-of-3.0](changed-tests-of-3.0.md) | Which loosened tests and checkers were restored? | See its verdicts. One allowance hid an overload and a stale rate. |
 
 The entries below that describe the ledger, silent neighbours, the gate's light rate or the origin's guesses are replaced by these. [The changes of 1.1.0](the-changes-of-1.1.0.md) lists what that version mended.

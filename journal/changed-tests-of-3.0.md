@@ -64,11 +64,51 @@ Two testers who wrote none of them read every change to a test or checker from `
 
 `02ae6988` lets the model wait ten minutes when the roster lists a name that no relay has. The ledger's reviewer did not see it. It was read afterwards, and only adds a wait before the same checks.
 
-## Still looser than it was
+## Changed since `7ae0cc0f`
 
-- The chaos judge now follows the ledger's new rule, by which more requests wait for an absent neighbour. That came after `1bf253c7`, and this review does not cover it, or the tests that changed with it.
+Another reviewer, who had written none of them, read each change to an existing test, mock, model or checker. New cases, renames and marks that came off are left out.
+
+`a9573020` gave the tests' slow links a bucket of 20 ms, and `b4bba877` let a sender make up for only 20 ms after a pause. Both were tried on a product that was broken on purpose, once each:
+
+| product | test | old bucket | new bucket |
+| --- | --- | --- | --- |
+| no fences | a download that has just begun | fails, 6 base packets lost | fails, 8 lost |
+| no fences | a download on a slower link, a flood, and a first stream on a full channel | all fail, the first two with 9 and 11 lost | all fail, with 8 and 13 |
+| fences 15% too high | a download that has just begun | fails, 5 lost | fails, 4 lost |
+| no fence on plain links | a fade between plain routers, with the new sender | not run | both cases fail, with a delay of 0.39 s for 0.04 |
+| unchanged | the two downloads, and the fade | not run | pass |
+
+**Both are as strict.** The test of a long download passes with no fences under either bucket, so it never tested them.
+
+| change | verdict |
+| --- | --- |
+| The audit, the chaos judge and the outside check lost their excuses for a lost rank and an `ok` with no room. `test_grants.py`, `test_judge.py`, `test_interrupted_starts.py` and `test_own_caps_and_stops.py` follow. | Stricter. |
+| `test_saved_runs.py`, `test_scenarios.py`, `test_order_of_caps.py`, `test_refused_retries.py`, `test_slow_relays.py`, `test_stories_of_1_1_0.py`, `test_pulses.py`, `test_optimum_on_a_wobble.py`, `verify/stale_books.py` | Stricter: more seeds, cases or checks. |
+| `chaos/dead.py`, `chaos/quorums.py`, `test_dead.py`, `sagas.py` and `verify/ledger/world.py` let a plain start or a listing wait without limit after a lost disk or quorum. `test_lone_homes.py`, `test_one_bad_disk.py`, `test_unread_copies.py`, `test_uptime.py` and `test_backups_from_before_the_upgrade.py` expect that. | **Looser in time,** and kept. The old ten minutes ended in a wrong answer. The tests now demand the 503, chaos counts each such wait, and it is a known issue. |
+| The model's hub must go on with four of seven replicas, where it needed two of five. `test_costs.py` expects seven. | **Looser** for sudden deaths, which has an expected failure in `test_hubs.py`, and stricter for a power cut. |
+| `test_recovery.py` and `test_order_of_requests.py` expect a refusal or 503, where they expected `ok` with no room. One story's sender now numbers its start, and another's never asks again. | The old tests expected a bug. An unnumbered start may now miss `answer`, and has its own expected failure. |
+| `test_forgotten_seats.py` crashes the home before the `ok`, and not after it. | The old test was wrong: an acknowledged stream keeps its rank. The assertion is the same. |
+| The audit accepts a refusal on a route of over 8 hops and 1.44 s. `test_long_routes.py` switches that refusal off to keep its cases. | A new allowance, which is not counted. It is kept, since the goals cover 7 hops. |
+| The test of a lighter title in `test_true_bookings.py` became an expected failure. | It was new, and its fix was withdrawn. The bug is a known issue. |
+| `test_feed.py` sets the time for which old heartbeats are borne to 0.2 s. | Also new. **The shipped time has no test.** |
+| The expected failures for one ceiling on two interfaces, a sender's old address, a firewall's drop, 181 neighbours, an IPv6 sender, a light weight and the deepest fade were deleted. | Each has a passing test in its place, and what is left of a bug has a new mark. |
+| `chaos/watched.py` reports sated borrowers. | No looser, but it tests nothing: chaos has no borrowers, so the set is always empty. |
+| A slow simulated processor counts no calls of the garbage collector or of Python's subclass checks, and begins with empty caches. | As strict. Those calls depended on earlier tests. |
+| Four planted bugs of the ledger, the recorded datagrams, `test_old_neighbours.py`, `test_leases.py`, `test_classes.py`, `test_greetings.py`, `test_drops.py`, `test_late_connections.py`, and the origin's mock home | Ports, and as strict. |
+
+## The checkers' excuses
+
+A relay that lacks news can always wait, refuse or stall. So a hazard now excuses only what that costs: `answer`, `refusal`, `stall`, `resume` and `optimum`.
+Harsh air, a one-way loss and a starved relay no longer excuse `stale`, `overload`, `queue` or `preemption`. The audit, chaos and the outside check count and show what they excuse, and doctored records test that.
+
+The fixed chaos runs and the saved scenarios pass under this rule. One test did not: the excuse had hidden [a stale rate on slow hops](bugs/a-stale-rate-on-slow-hops.md).
+That test now allows exactly this breach, beside an expected failure for it. Fresh seeds in harsh air may show it too. No second reader has seen this change, and the planted bugs and the outside runs were not played again.
+
+## Still looser than it was, or than the goals
+
 - No file of the ledger is a target of `make mutants`. It has only planted bugs.
 - The tests of a returning start that takes only free air, and of a replica that reports a huge incarnation, have no port.
 - The test of a suspected path kills four relays, where it killed one. A follower gets no warning before a break that is reported promptly.
-- Chaos excuses `stale`, `overload` and `optimum` in harsh air, and anywhere in the mesh for 12 s after a one-way loss, and does not count what it excused. The outside check skips its times on harsh air.
-- The checkers allow a refusal above a load of 90%, and 3 s to notice a break.
+- A one-way loss excuses waits anywhere in the mesh for 12 s. A clock's jump excuses the ranks of later preemptions. Both are counted.
+- The checkers allow a refusal above a load of 90%, and 3 s to notice a break. The goals forbid no refusal and give no time for a stall, so these are the documents' own terms.
+- The audit passes prices of half to twice the saved ones, where the documents promise 30%.

@@ -21,6 +21,7 @@ pytestmark = pytest.mark.realtime
 
 RADIO_PACKETS = 420  # a quarter of a second
 SETTLE_S, WATCH_S = 6, 15
+HEAVY = ((12_000, 50.0),)
 
 
 def village(roofs, settings="", packets=RADIO_PACKETS, figures_at_c=""):
@@ -251,3 +252,60 @@ def test_a_fenced_download_has_its_unshaped_speed_within_5_s_of_a_relays_fault(r
         roofs.play("a", story)
     finally:
         roofs[victim].relay.send_signal(signal.SIGCONT)
+
+
+def open_bug(reason):
+    return pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason=f"{reason}: journal/the-proved-limits-judged.md"
+    )
+
+
+async def base_packets_lost_beside(roofs, rival):
+    """Plays a base layer from a to b for as long as a rival sends."""
+    news = roofs.traffic(roofs["a"].namespace, roofs["b"].namespace, roofs["b"].v4)
+    playing = asyncio.create_task(news.play(HEAVY, lambda: HEAVY[0][0]))
+    await rival
+    playing.cancel()
+    await asyncio.sleep(1)
+    return len(news.lost(0, range(news.sent[0])))
+
+
+@pytest.mark.parametrize(
+    ("figures_at_c", "is_stopped"),
+    [
+        pytest.param("200\n", False, marks=open_bug("a claim is believed"), id="its radio claims too much"),
+        pytest.param("", True, marks=open_bug("a router fails open"), id="its relay is stopped"),
+    ],
+)
+def test_a_neighbours_first_flood_costs_no_base_packet(roofs, figures_at_c, is_stopped):
+    servers, _ = village(roofs, "", 170, figures_at_c)
+
+    async def story(client):
+        await start(client, stream("news", roofs["b"].v4, HEAVY))
+        if is_stopped:
+            roofs["c"].relay.send_signal(signal.SIGTERM)
+            await asyncio.sleep(FREED_S)
+        flood = roofs.traffic(servers["c"], roofs["d"].namespace, roofs["d"].v4)
+        assert not await base_packets_lost_beside(roofs, flood.flood(3 * UNSHAPED_KBPS, 4))
+
+    roofs.play("a", story)
+
+
+@open_bug("the packets move before any relay knows")
+def test_a_stream_that_routing_moves_onto_a_channel_full_of_downloads_loses_no_base_packet(roofs):
+    roofs.wire("a", "e"), roofs.wire("e", "b"), roofs.route("eb")
+    (servers, _), a, b = village(roofs, "learn = false", 170), roofs["a"], roofs["b"]
+    a.namespace.run(f"ip route replace {b.v4} via {roofs['e'].v4} dev to-e onlink")
+
+    async def move_in_a_flood():
+        flood = roofs.traffic(servers["c"], roofs["d"].namespace, roofs["d"].v4)
+        flooding = asyncio.create_task(flood.flood(3 * UNSHAPED_KBPS, 6))
+        await asyncio.sleep(2)
+        a.namespace.run(f"ip route replace {b.v4} via {b.v4} dev wlan0 onlink")
+        await flooding
+
+    async def story(client):
+        await start(client, stream("news", b.v4, HEAVY))
+        assert not await base_packets_lost_beside(roofs, move_in_a_flood())
+
+    roofs.play("a", story)

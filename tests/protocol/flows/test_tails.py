@@ -253,3 +253,11 @@ def test_a_gateway_alone_with_an_empty_disk_takes_new_names_and_denies_no_old_on
     assert ask(simulation, "a", new).result is Result.OK
     assert ask(simulation, "a", Show("old")).result is Result.UNAVAILABLE
     assert simulation.relay("a").sessions() is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it confirms a change that is on one disk")
+def test_a_gateway_alone_confirms_no_start_that_it_loses_with_its_disk():
+    events = start(1, "aX"), Crash(20, "a"), Restart(21, "a", "empty")
+    simulation = Simulation(mixed(["aX"], *events, duration_s=700))
+    confirmed = [reply for reply in replies(simulation.finish()) if reply.result is Result.OK and reply.t < 20]
+    assert not confirmed or simulation.grant("s").state is State.ACTIVE

@@ -94,3 +94,10 @@ def test_ten_viewers_that_answer_no_ping_are_all_cut_off_within_15_s(monkeypatch
     tail.cut_off_after(20, *viewers)
     tail.has_route = False
     assert tail.cut_off_after(15, *viewers) == viewers
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a viewer who answers no ping")
+def test_a_viewer_that_has_answered_is_cut_off_when_a_router_drops_its_packets_in_silence(tail):
+    tail.cut_off_after(20, ANN)
+    tail.answering = {ROUTER}
+    assert tail.cut_off_after(60, ANN) == {ANN}
