@@ -8,9 +8,6 @@ This sorts the routers' open bugs by reasoning. Nothing here was measured anew.
 | --- | --- |
 | A sudden deep fade behind a bridged radio costs base packets. | The radio's queue knows no layers, and shows the fade only by filling. To lose nothing in any fade, no stream could ever rise above its base layer, which breaks the promise of utility. |
 | Rivals that cannot decode each other take the same air. | Each sees what it would see in a fade or beside a stranger's network, and no message passes. They can only learn a lower capacity. |
-| A router whose relay has stopped costs its neighbours base packets. | Nobody else can slow its radio. Holding it to its last fence would leave its households worse off than with no shaper. |
-| A reroute onto a channel full of downloads loses packets for a second. | The packets move before any relay knows. A standing fence on every channel would slow households where no stream runs. |
-| A stream to a public address that was never routed or listed is `active`. | It is the same request, with the same routes, as an upload to the internet. |
 | Viewers that answer no ping stall one by one. | Their router spares about one error for each pause, and silence is what a whole route gives too. Stalling them all on one error would stall streams with whole routes. |
 | A start under ECMP is refused. | The kernel hashes fields that the stream does not name, such as IPv6's flow label. The refusal is right, and `doctor` names the setting. |
 
@@ -23,3 +20,8 @@ This sorts the routers' open bugs by reasoning. Nothing here was measured anew.
 | Small payloads get less than their grant. | They take more airtime than was reserved, so passing them all would overload the group. A start would have to state its packet size. |
 | A sender far over its grant loses nearly all of its fragmented datagrams. | The queue would have to drop whole datagrams. A sender that keeps to its grant loses none. |
 | A flush of the firewall lifts every limit for a moment. | Each stream would need a tc filter besides its nftables element. |
+| A router whose relay has stopped costs its neighbours base packets. | It could keep its last fence, at the cost of its households' speed. |
+| A reroute onto a channel full of downloads loses packets for a second. | A standing fence on every channel, which would slow households where no stream runs. |
+| A stream to a public address that was never routed or listed is `active`. | Refusing it, and with it every upload to the internet, which looks the same. |
+
+The last three were first listed as unavoidable. A reviewer pointed out that each has a remedy, though a costly one.
