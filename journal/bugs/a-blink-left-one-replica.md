@@ -8,6 +8,6 @@
 
 **The fix.** The second of two keeps its place for 3 s. A commit needs only one of them, so nothing waits for it.
 
-**The cost.** A home that crashes in those 3 s must hear both.
+**The cost.** A home that crashes in those 3 s must hear both, as a tester showed on real relays.
 
 **The tests.** `start-is-answered-after-one-neighbour-loses-its-disk-and-the-other-dies` and `stop-is-answered-after-one-neighbour-pauses-and-the-other-dies` in `tests/lab/chaos/scenarios`, and that seed in `test_saved_runs.py`. All three were expected failures.

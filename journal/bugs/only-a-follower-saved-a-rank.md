@@ -22,3 +22,4 @@ With a follower's write gone, `test_versions.py` showed that a home whose count 
 **That second is gone.** The fix was undone with [another](an-ok-with-no-room-after-a-crash.md), and then made again. The rank now goes to the home's disk and its replicas in the step that gives the `ok`, even at a home that commits in groups. That write used to wait 1 s for a sync to share.
 What remains is a power cut of all of them before any has synced. Committing the rank before the `ok` would only move the doubt: a start that was never answered would then evict.
 Chaos seed 70006752 had such a cut, and an old disk at the home. Letting any follower restore the rank of a stream that the home's own disk lacked mended it. A tester then had an unanswered start evict a confirmed stream that way, in 3 runs of 3, so that was undone.
+On real relays, a busy home that was killed right after an `ok` still lost that rank once. Its datagrams had presumably not left yet, but that was not traced.

@@ -16,6 +16,8 @@
 2. Such a row is kept out of sight, and returns if its sender asks. Deleting it could lose a confirmed start after more bad disks than are promised. At first only its own panel had to have been read since. Story 68 of `Stranding` then hid a start that another panel had confirmed.
 3. The home notes when it last forgot a stop, for each of 4,096 hashes of names. A start whose `waited_s` reaches back that far is refused as `cancelled`. After a restart, that holds for every name.
 
+A tester found that `--trust-disk` on an empty disk could act before the former neighbours had been recalled, and so missed them. It now recalls them first.
+
 **The cost.** After a lost disk beside a neighbour that is gone for good, or a power cut that leaves a replica dead, starts without `new_name` get 503 until the operator uses `--trust-disk`. They used to be served after ten minutes. The gate and the origin send `new_name`, and do not wait.
 
 **What was tried.** [Treating every restart as a lost disk](../experiments/every-restart-waits.patch) mends the three expected failures with an image, and fails five other tests. But one neighbour that has ever moved away then stops all listings and plain starts after the next restart or upgrade, until an operator acts. That would break working programs in plain use, so it was not taken. It is a choice, and no proof.

@@ -27,6 +27,7 @@ from tests.protocol.ledger.stars import (
     trust_the_disk,
 )
 from tests.protocol.meshes import LADDERS, ask, start
+from verify.ledger.world import World
 
 KEPT = Start(Stream("kept", "d", LADDERS["flat"], 0), new_name=True)
 RIVAL = Start(replace(KEPT.stream, to="x"))
@@ -153,3 +154,17 @@ def test_a_gateway_alone_denies_unknown_names_and_takes_any_start(disk, t):
     simulation.run_until(t)
     assert (simulation.relay("a").sessions(), ask(simulation, "a", Show("typo")).result) == ([], Result.UNKNOWN)
     assert ask(simulation, "a", Start(replace(KEPT.stream, to="X"))).result is Result.OK
+
+
+def test_trust_disk_dismisses_a_former_neighbour_although_the_roster_has_only_just_been_learned():
+    world = World(2)
+    world.begin_new()
+    world.links["h"] = frozenset("y")
+    world.ten_minutes("h")
+    world.work("h")
+    world.spoil("h")
+    world.boot("h")
+    world.exchange("h", "y")
+    world.homes["h"].override(world.live("h"))
+    world.work("h")
+    assert world.homes["h"].has_every_stream
