@@ -165,6 +165,7 @@ def test_trust_disk_dismisses_a_former_neighbour_although_the_roster_has_only_ju
     world.spoil("h")
     world.boot("h")
     world.exchange("h", "y")
+    world.homes["h"].on_live(world.live("h"))
     world.homes["h"].override(world.live("h"))
     world.work("h")
     assert world.homes["h"].has_every_stream
