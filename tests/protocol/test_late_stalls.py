@@ -9,7 +9,7 @@ import pytest
 from airfare.model.stream import State
 from airfare.protocol.constants import PROBE_S, SILENCE_S
 from airfare_lab.audit import check
-from airfare_lab.scenario import Control, Pause, Resume
+from airfare_lab.scenario import Control, Crash, Pause, Resume
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Hazards, OneWayLoss
 from tests.protocol.meshes import mesh, rates, start
@@ -91,6 +91,16 @@ def test_relays_that_each_pause_briefly_with_the_news_in_hand_stall_the_sender_w
         return seconds_after_a_crash(8, 8, [(relay, first + n * (length + gap), length) for n, relay in in_turn])
 
     assert max(seconds(first, length, 0.1) for first in (0.3, 0.5) for length in (0.4, 0.5, 0.6)) <= 3
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("pause_s", "hop_ms"), [(0.4, 150), (0.3, 175)])
+def test_one_crash_just_beyond_a_throttled_relay_stalls_the_sender_within_3_s(pause_s, hop_ms):
+    begins = [5 + n * (pause_s + 0.01) for n in range(int(10 / (pause_s + 0.01)))]
+    throttling = [event for t in begins for event in (Pause(t, "h"), Resume(t + pause_s, "h"))]
+    for at in (10 + n / 10 for n in range(10)):
+        scenario = path(8, *throttling, Crash(at, "i"), control=Control(hop_ms, 0), duration_s=16)
+        assert at < last_active(Simulation(scenario).finish()) <= at + 3
 
 
 @pytest.mark.parametrize("crashes", [3, 8])

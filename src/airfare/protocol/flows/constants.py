@@ -20,6 +20,7 @@ CLOCK_DRIFT = 0.001  # the most by which two relays' clocks differ in rate
 SPARE_STANDS_S = (STALL_S - LEASE_S) / CLOCK_DRIFT  # so long, a hop's slowing cannot pass for drift and put off a stall
 EARLY_BEAT_S = BEAT_S - 0.1  # this long after a heartbeat, the next goes as soon as a pulse comes to be passed on
 LAGGING_S = 1.6 * BEAT_S  # a next hop whose evidence is this old no longer holds back the other routes
+DRY_S = 2.2 * BEAT_S  # a next hop that has sent no pulse for this long has missed two heartbeats
 AMPLE_LEASE_S = 4.5 * BEAT_S  # such a lease outlasts three lost heartbeats, so one copy of each is enough
 ASKED_AGAIN_S = PROBE_S + ROUND_TRIP_S  # a lease with less left may end before a probe has made up for a lost pulse
 LOSSY_S = 5.0  # after a loss, the pulses of a lease that is less than ample go in more copies for this long

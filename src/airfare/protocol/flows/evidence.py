@@ -8,7 +8,7 @@ from itertools import zip_longest
 from airfare.model.stream import PROMISED_HOPS
 from airfare.protocol.clock import Alarm, VitalAlarm
 from airfare.protocol.constants import BACKLOG_FIRST_S, BEAT_S, HOP_S, SILENCE_S
-from airfare.protocol.flows.constants import CLOCK_DRIFT, LEASE_S, SLOWEST_ROUTE_S, SPARE_STANDS_S
+from airfare.protocol.flows.constants import CLOCK_DRIFT, DRY_S, LEASE_S, SLOWEST_ROUTE_S, SPARE_STANDS_S
 from airfare.protocol.transport.constants import REMEASURE_S
 from airfare.protocol.transport.message import CLOCK_WRAP_MS, HeldPulse, Pulse
 from airfare.protocol.transport.peer import Peer
@@ -79,6 +79,12 @@ class Evidence:
     def held_s(self) -> float:
         """The most that the long steps of starved relays add to a route, with our own."""
         return self._held_further_s + self.peers.pace.hold_s
+
+    @property
+    def has_dried_up(self) -> bool:
+        """Whether a next hop that is not slow itself has missed two heartbeats. Our own steps cannot explain that."""
+        read_until = self.peers.clock.now - self.peers.backlog_s
+        return not self.peer.is_behind and read_until > self.heard_at + DRY_S + self.peer.loss_allowance_s
 
     def take(self, pulse: Pulse) -> None:
         now, peer = self.peers.clock.now, self.peer

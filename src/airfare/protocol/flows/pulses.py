@@ -155,7 +155,10 @@ class Pulses:
                 if depth <= deepest
             }
             patience_s = reader.patience_s + evidence.held_s
-            if known and (now > min(known.values()) + patience_s or self._is_silent(evidence)):
+            if known and evidence.held_s and evidence.has_dried_up:  # The time that the pulse asks for is taken back.
+                oldest = min(*known.values(), times[0] - evidence.held_s)
+                laggards[0, evidence.peer.tag], known = oldest, dict.fromkeys(known, now)
+            elif known and (now > min(known.values()) + patience_s or self._is_silent(evidence)):
                 laggards[0, evidence.peer.tag], known = min(known.values()), dict.fromkeys(known, now)
             for depth, at in known.items():
                 whole_at[depth] = min(whole_at.get(depth, at), at)
