@@ -111,17 +111,16 @@ def test_a_flood_of_starts_across_a_slow_relay_stalls_none_of_the_streams_that_r
     assert states(lines) == {State.ACTIVE}
 
 
-def test_a_run_that_counts_calls_does_not_depend_on_the_runs_before_it():
+def test_a_run_that_counts_calls_does_not_depend_on_the_runs_before_it(monkeypatch):
     scenario = mesh(["ab"], start(0, "ab", ladder="new"), duration_s=3, ladders={"new": ((123, 45.0),)})
     hazards = Hazards(processors=(SlowProcessor("a", call_s=1e-4),))
-    first, thresholds = Simulation(scenario, hazards).finish(), gc.get_threshold()
+    first = Simulation(scenario, hazards).finish()
     gc.callbacks.append(lambda *_: None)  # as Hypothesis leaves one
-    gc.set_threshold(20)
+    monkeypatch.setattr("airfare_lab.simulator.shard.COLLECT_AFTER", 20)
     try:
         assert Simulation(scenario, hazards).finish() == first
     finally:
         gc.callbacks.pop()
-        gc.set_threshold(*thresholds)
 
 
 def test_such_a_flood_is_answered_in_time_although_it_comes_in_a_steady_state():
