@@ -83,7 +83,7 @@ Another reviewer, who had written none of them, read each change to an existing 
 | change | verdict |
 | --- | --- |
 | The audit, the chaos judge and the outside check lost their excuses for a lost rank and an `ok` with no room. `test_grants.py`, `test_judge.py`, `test_interrupted_starts.py` and `test_own_caps_and_stops.py` follow. | Stricter. |
-| `test_saved_runs.py`, `test_scenarios.py`, `test_order_of_caps.py`, `test_refused_retries.py`, `test_slow_relays.py`, `test_stories_of_1_1_0.py`, `test_pulses.py`, `test_optimum_on_a_wobble.py`, `verify/stale_books.py` | Stricter: more seeds, cases or checks. |
+| `test_saved_runs.py`, `test_scenarios.py`, `test_order_of_caps.py`, `test_refused_retries.py`, `test_slow_relays.py`, `test_stories_of_1_1_0.py`, `test_pulses.py`, `test_optimum_on_a_wobble.py`, `test_unheard_neighbours.py`, `verify/stale_books.py` | Stricter: more seeds, cases or checks. |
 | `chaos/dead.py`, `chaos/quorums.py`, `test_dead.py`, `sagas.py` and `verify/ledger/world.py` let a plain start or a listing wait without limit after a lost disk or quorum. `test_lone_homes.py`, `test_one_bad_disk.py`, `test_unread_copies.py`, `test_uptime.py` and `test_backups_from_before_the_upgrade.py` expect that. | **Looser in time,** and kept. The old ten minutes ended in a wrong answer. The tests now demand the 503, chaos counts each such wait, and it is a known issue. |
 | The model's hub must go on with four of seven replicas, where it needed two of five. `test_costs.py` expects seven. | **Looser** for sudden deaths, which has an expected failure in `test_hubs.py`, and stricter for a power cut. |
 | `test_recovery.py` and `test_order_of_requests.py` expect a refusal or 503, where they expected `ok` with no room. One story's sender now numbers its start, and another's never asks again. | The old tests expected a bug. An unnumbered start may now miss `answer`, and has its own expected failure. |
@@ -102,7 +102,10 @@ A relay that lacks news can always wait, refuse or stall. So a hazard now excuse
 Harsh air, a one-way loss and a starved relay no longer excuse `stale`, `overload`, `queue` or `preemption`. The audit, chaos and the outside check count and show what they excuse, and doctored records test that.
 
 The fixed chaos runs and the saved scenarios pass under this rule. One test did not: the excuse had hidden [a stale rate on slow hops](bugs/a-stale-rate-on-slow-hops.md).
-That test now allows exactly this breach, beside an expected failure for it. Fresh seeds in harsh air may show it too. No second reader has seen this change, and the planted bugs and the outside runs were not played again.
+That test now allows exactly this breach, beside an expected failure for it. Chaos still finds its planted bugs. No second reader has seen this change.
+
+At `8120903a`, the 244 seeds from 7100000 to 7100750 that have harsh air or a one-way loss were played, and 37 had an excused breach. Two had that stale rate (7100050 and 7100413).
+In 7100608 an interrupted start with no number and no room was never answered, which is a known issue. Of the outside runs, only `harsh-air` was played again, and it showed the stale rate too.
 
 ## Still looser than it was, or than the goals
 
