@@ -29,4 +29,6 @@ Late answers in those runs fell from 87 to about 15.
 
 **The cost.** A relay that dies while its steps take over 0.35 s is missed up to 0.69 s later. A slow relay's step can be 50 ms longer.
 
+**Still open.** After later changes, among them [more time in each step for offers and permits](a-slow-relays-run-depended-on-earlier-runs.md), seed 8 stalls again, with a step of 1.63 s. Seeds 1 to 7 do not. This is not traced.
+
 **The test.** That case, now with seed 6 too.
