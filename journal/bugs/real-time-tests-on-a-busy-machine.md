@@ -26,3 +26,8 @@ The bucket now holds 20 ms, and the queue behind it is shorter by as much. No li
 
 **Second cause: the test's sender exceeded its grant.** The fade between plain routers failed 5 times of 5 under pauses, although a trace showed the right capacity and no queue on the link.
 After each pause the sender sent all that it owed, which then stood in its own stream's queue. It now makes up for 20 ms at most, as in the test of upper layers.
+
+After both mends, all 722 real-time cases passed or failed as expected beside 45 other busy processes, while the host took over 1,000 processor-seconds.
+
+**Third cause: a download that was not greedy.** The test of weights at a later hop gave 3.4 for 3 in 2 of 50 runs with pauses, and 2.98 to 3.01 in the others.
+In both failures the shares were exact until one connection's TCP, which had left a hole unrepaired for 3 s, filled its window of 2 MB and idled for half a second. Why it left the hole is not known. Each household now has two connections, with the same limit.

@@ -10,7 +10,7 @@ import pytest
 from aiohttp import web
 
 from airfare.client import Client, Rejected, Sender
-from airfare.client.feed import Connection, Pace, Pauses, Subscription
+from airfare.client.feed import STANDING_S, Connection, Pace, Pauses, Subscription
 from airfare.model.following import MAX_ORDER_BYTES, Bulletin, Order
 from airfare.model.stream import MAX_NAME_BYTES, Grant, Refresh, Reply, Result, State
 from airfare.serving import serving
@@ -247,7 +247,7 @@ def test_heartbeats_that_keep_arriving_a_second_old_renew_no_rate(play, monkeypa
     async def story(home, client):
         async with following(home, client, "news") as (_, changes):
             monkeypatch.setattr("airfare.client.feed.QUIET_S", 1.5)
-            monkeypatch.setattr("airfare.client.feed.STANDING_S", 0.2)
+            monkeypatch.setattr("airfare.client.feed.STANDING_S", STANDING_S)
             await home.tell(alive=True, open_s=100)
             began = time.monotonic()
             while changes.empty():

@@ -94,7 +94,10 @@ def test_weights_hold_at_a_later_hop_by_streams_or_by_that_relays_own_file(roofs
         roofs["a"].start_gate()
 
     async def story(_):
-        school, farm = await rates(roofs, [download(roofs, roofs["a"].namespace, *e) for e in ends], 2 * has_streams)
+        ports = (443,) if has_streams else (443, 444)  # A lone connection can idle while it repairs a loss.
+        downloads = [download(roofs, roofs["a"].namespace, *each, port) for port in ports for each in ends]
+        found = await rates(roofs, downloads, 2 * has_streams)
+        school, farm = sum(found[::2]), sum(found[1::2])
         assert school / farm == pytest.approx(3, rel=LADDER_STEP if has_streams else 0.1)
 
     roofs.play("a", story)
