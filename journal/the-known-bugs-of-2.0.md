@@ -6,28 +6,35 @@ A fixed script exited with 0 after its fix, in one run. They were not all repeat
 | scripts and rows | verdict |
 | --- | --- |
 | `ledger`: `one_bad_disk_hides_a_panel`, `cp_restore_is_not_noticed`, `stop_with_asker_is_not_saved`, `followed_stream_is_abandoned` | fixed |
-| `ledger/restart_on_an_unwritable_disk` | fixed, but not with one replica or behind a waiting stop |
+| `ledger/restart_on_an_unwritable_disk` | fixed, but not with one replica |
 | `record`: `late_stop_is_forgotten_early`, `cap_undone_without_a_clock`, `active_on_a_one_way_link` | fixed |
-| `record/unhealthy_after_a_long_outage` | fixed in the simulator; the script was not run |
+| `record/unhealthy_after_a_long_outage` | fixed |
 | `clients`: all 13 | fixed, but not `dead_sender_behind_nginx` for server-sent events |
-| `stewards`: all 8; `core`: both | fixed. The optimum is fixed only for up to 24 zones of up to 100 streams, with no gate. `fade_counted_twice` passed already |
+| `stewards`: all 8; `core`: both | fixed. `fade_counted_twice` passed already |
 | `stress`: `tiny_layer_crashes_steward`, `many_subscriptions` | fixed. The two sweeps were not run |
 | `routers`: `resting_player`, `upload_to_a_neighbour`, `not_forwarding` | fixed |
 | `routers`: `own_classes`, `unlisted_neighbour` | fixed, but not for a mark with a class, or a busy neighbour |
-| `gate`: all 11 | fixed. An upload of over 2 Mbps still halves a download's loan |
-| `video`: all 14; `origin`: all 5 | fixed. A newcomer can still take the second of a change of title |
+| `gate`: all 11 | fixed. `stopped_relay_quarters_a_bystander` failed 1 run of 6, on overloaded cores, which is not traced |
+| `video`: all 14; `origin`: all 5 | fixed. Another sender's stream can still take the second of a change of title |
 | `operator`: all 6; `roof`: all 7 | fixed. A backup from 1.x is not noticed, but can no longer outvote an absent replica |
 | `pages` 1 to 7 | fixed. The first was not seen in a browser |
-| `pages` 8 to 12, and the finds with no script about packages, emulated neighbours in `doctor`, and a relay shown twice | not reached |
-| K1, K2, K43, K73, K75, K78, K95, K97, K109 | fixed |
-| K25, K53, K83 | their tests pass |
-| K4, K8, K12, K16, K44, K45, K47, K48, K60, K62, K87, K110 | fixed in part |
-| K6, K54, K63 | tried and failed: [the fix lost a confirmed start](bugs/an-ok-with-no-room-after-a-crash.md), and was undone |
-| K21 | its steady cases are fixed as above; the dip before a start was tried and failed; wobbles were not reached |
-| K26, K31, K84 | open, and worse: a home now waits for any replica that may have the only good copy |
+| `pages` 8 to 12; packages that are reinstalled | fixed |
+| the finds with no script about emulated neighbours in `doctor`, and a relay shown twice | not reached |
+| K1, K2, K43, K71, K73, K75, K78, K95, K97, K104, K109 | fixed |
+| K13, K14, K23, K25, K53, K83, K105, K106 | their tests or named seeds pass |
+| K4, K5, K6, K7, K12, K16, K17, K20, K21, K36, K44 to K48, K51, K58, K60, K62, K77, K79, K86, K87, K110 | fixed in part |
+| K54 | the false `ok` is gone, but some repeats get 503 until there is room. Refusing those lost a confirmed start |
+| K63 | changed, but no test shows it fixed |
+| K26, K84 | fixed for homes with seven neighbours, and else worse than in 2.0: a home waits for any replica that may have the only good copy |
+| K31 | open, and longer, for the same reason |
+| K8, K103 | tried and failed |
+| K18 | a fix exists as `experiments/more-probes-on-slow-hops.patch`, and is not merged |
+| K11 | impossible in part, and else open |
+| K9, K22, K24, K27, K50, K52, K56, K57, K59, K64 | open, with no fix tried |
 | K35, K38 to K42, K98 to K102 | gone with the old core |
-| K49, K74, K76 | not bugs: abandonment is by design, and encryption and logins would be features |
-| K3, K5, K7, K9 to K11, K13 to K15, K17 to K20, K22 to K24, K27 to K30, K32 to K34, K36, K37, K46, K50 to K52, K55 to K59, K61, K64 to K72, K77, K79 to K82, K85, K86, K88 to K94, K96, K103 to K108, K111 to K113 | not reached |
+| K49, K61, K69, K74, K76 | not bugs: abandonment is by design, ECMP gets a clear refusal, the brief defines capacity by groups, and encryption and logins would be features |
+| K96 | a departure of the design from "decide locally", which breaks none of the listed promises |
+| K3, K10, K15, K19, K28 to K30, K32 to K34, K37, K55, K65 to K68, K70, K72, K80 to K82, K85, K88 to K94, K107, K108, K111 to K113 | not reached |
 
 ## What the fixes cost the evening
 
@@ -46,6 +53,20 @@ A fixed script exited with 0 after its fix, in one run. They were not all repeat
 
 One cause of more switches has [since been found and fixed](bugs/a-new-conflict-cut-streams-to-their-base-layers.md).
 
+The same was done at `23ea3071`, again with no promise broken. In the third pair the host withheld about 1,300 processor-seconds from each run.
+
+| seeds 90201, 90202, 90203 | `987dcbae` | `23ea3071` |
+| --- | --- | --- |
+| picture | 0.983, 0.985, 0.978 | 0.984, 0.985, 0.974 |
+| median start, s | 2.20, 2.23, 2.52 | 2.14, 2.16, 2.82 |
+| slowest 1% of starts, s | 3.78, 3.82, 4.68 | 3.56, 3.81, 5.94 |
+| a relay's processor, % | 0.69, 0.59, 0.84 | 0.68, 0.61, 0.86 |
+| its control traffic, kbps | 4.9, 4.8, 5.5 | 5.3, 5.1, 5.5 |
+| that of the busiest, kbps | 74, 63, 100 | 80, 68, 100 |
+| syncs a minute at the busiest | 120, 112, 114 | 149, 138, 125 |
+| switches of layer for each stream-minute | 1.90, 1.87, 1.91 | 1.96, 1.86, 1.87 |
+| longest overload, s | 1.60, 1.70, 1.80 | 1.55, 1.70, 1.60 |
+
 ## Tests that failed on the way
 
 | test | cause |
@@ -57,4 +78,4 @@ One cause of more switches has [since been found and fixed](bugs/a-new-conflict-
 | `test_slow_relays` at 8 ms | K17, which is open. The gateway's steps take 0.4 to 0.6 s, and 0.75 s stalls its senders. 1 of 8 seeds did so before pools, and 2 of 8 after. Holding pools' messages back changed nothing. Its own seed passes by timing. |
 | `test_bursts`, `test_close_calls` | They too pass by their seeds: 2 and 4 of 12 others are late. |
 | the emulated valley's power cut | Once, with about 70 busy processes on 32 cores, streams resumed up to 4 s late. With priority, three runs took 5.8 s at most, against 10. Starvation is the likely cause. |
-| seven tests of the gate and the Linux radio, under pauses of 300 ms or on starved cores | Not traced. They are about a fade between plain routers, a channel's first stream, its first moment, `why` and a flood, a fenced download, a film beside a download, and the valley. |
+| seven tests of the gate and the Linux radio, under pauses of 300 ms or on starved cores | [Three causes](bugs/real-time-tests-on-a-busy-machine.md) were found in the tests themselves. They are about a fade between plain routers, a channel's first stream, its first moment, `why` and a flood, a fenced download, a film beside a download, and the valley. |
