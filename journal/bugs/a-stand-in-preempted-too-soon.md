@@ -12,7 +12,8 @@ On slow hops a guard's relay becomes a steward at once, and its first plan knew 
 **The fix.** A steward that takes office during an unsettled fall preempts nobody until its rivals have answered, or until that preemption would otherwise reach its sender over 1.4 s after the fall. The guard still drops the streams that surely do not fit.
 A guard that would have to guess becomes a steward four hops and 0.2 s before its deadline. None of the 400 runs is wrong now.
 
-**The cost.** A stand-in's preemption can come up to four hops later, within the 2 s.
+**The cost.** A stand-in's preemption can come up to four hops later. That is timed from its own link's fall, so an older overload can outlast the 2 s.
+In chaos seed 100061600489, among starved relays, one lasted 2.38 s, and did not with this wait switched off. The wait stays, since the wrong preemptions needed no fault.
 
 **What is left.** A link that base layers fill, and that falls to a tenth, has half its buffer full after 0.3 s. On slow hops no rival can answer by then, so the guard still guesses. Waiting would overflow the buffer. That is an expected failure.
 A steward also rules on the first news of a fade, although the link's other direction or another zone may be about to shut a larger stream out. In 400 random trees with one lasting fade, 7 runs preempted a stream for a second or two in that way.
