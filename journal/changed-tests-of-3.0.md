@@ -90,7 +90,8 @@ Another reviewer, who had written none of them, read each change to an existing 
 | `test_forgotten_seats.py` crashes the home before the `ok`, and not after it. | The old test was wrong: an acknowledged stream keeps its rank. The assertion is the same. |
 | The audit accepts a refusal on a route of over 8 hops and 1.44 s. `test_long_routes.py` switches that refusal off to keep its cases. | A new allowance, which is not counted. It is kept, since the goals cover 7 hops. |
 | The test of a lighter title in `test_true_bookings.py` became an expected failure. | It was new, and its fix was withdrawn. The bug is a known issue. |
-| `test_feed.py` sets the time for which old heartbeats are borne to 0.2 s. | Also new. **The shipped time has no test.** |
+| `test_feed.py` set the time for which old heartbeats are borne to 0.2 s. | Looser, and restored: it uses the shipped time. |
+| The test of weights at a later hop gives each household two connections. | As strict. The limit is the same, and a product that holds weights to 2.4 fails it. |
 | The expected failures for one ceiling on two interfaces, a sender's old address, a firewall's drop, 181 neighbours, an IPv6 sender, a light weight and the deepest fade were deleted. | Each has a passing test in its place, and what is left of a bug has a new mark. |
 | `chaos/watched.py` reports sated borrowers. | No looser, but it tests nothing: chaos has no borrowers, so the set is always empty. |
 | A slow simulated processor counts no calls of the garbage collector or of Python's subclass checks, and begins with empty caches. | As strict. Those calls depended on earlier tests. |
