@@ -221,3 +221,4 @@ The entries below that describe the ledger, silent neighbours, the gate's light 
 
 [One table](the-known-bugs-of-2.0.md) says what became of each known bug of 2.0.0, and [another](changed-tests-of-3.0.md) reviews the tests that changed since. [Steering is left out](leaving-steering-out.md).
 [bugs/](bugs/README.md) has a report of each bug: how it showed, its cause, and the fix or the attempts that failed.
+[What a router cannot know](what-a-router-cannot-know.md) argues which of the routers' bugs are physics.
