@@ -124,7 +124,9 @@ def test_a_sender_that_has_been_told_of_its_stall_is_told_of_no_more_suspicions(
 @pytest.mark.parametrize("paused_at", [13.0, 13.5])
 def test_a_sender_does_not_stall_itself_in_the_past_for_a_suspicion_that_has_long_stood(paused_at):
     events = start(0, "ab"), Crash(10, "b"), Pause(paused_at, "a")
-    lines = Simulation(scenario := mesh(["ab"], *events, control=Control(600, 0), duration_s=16)).finish()
+    simulation = Simulation(scenario := mesh(["ab"], *events, control=Control(600, 0), duration_s=16))
+    lines = simulation.finish()
+    assert not any("malformed" in host.relay.status().dropped for host in simulation.hosts.values() if host.relay)
     assert check(scenario, lines).keys() <= {"stale"}  # That is the bug of the next test.
     assert rates(lines, "s")[-1].t >= paused_at
 

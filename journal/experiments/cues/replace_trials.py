@@ -60,7 +60,7 @@ class Commit:
             scenario = self.played = convert(answer["scenario"], Scenario)
             lines = convert(answer["lines"], list[record.Line], str_keys=True)
             check(scenario)
-            broken = judge(trial, scenario, lines)
+            broken = judge(trial, scenario, lines).broken
         except Exception as error:
             return {"error": [Breach(0, repr(error))]}, seen, []
         if answer["missed"]:
