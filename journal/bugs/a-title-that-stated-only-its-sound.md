@@ -11,3 +11,5 @@
 **Test.** `tests/video/test_true_bookings.py`.
 
 **What a second tester found.** Honest titles froze while a distant server was sampled, a channel's base layer followed each scene, and a measured slideshow was refused. Now the lowest rendition decides, samples are fetched together, a film's last ten minutes, a channel keeps its highest, and a measured title is not sampled.
+
+**What a third tester found.** The next event at a URL got the ended one's sample. A film's sample now lasts only while its playlist is unchanged.

@@ -9,3 +9,5 @@
 **Test.** `tests/video/test_true_bookings.py`.
 
 **What a second tester found.** In front of a server, each segment then waited for all the playlists. A server is now asked only when nobody in the household is watching in that folder.
+
+**What a third tester found.** A film that resumed within 15 s of another was again paced as that one. A server's segment now goes to the title that it is named after. Segments with other names are still confused then.

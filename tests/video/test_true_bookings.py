@@ -346,3 +346,21 @@ async def test_a_lone_playlist_does_not_get_the_ladder_of_a_title_that_was_left_
         await until(lambda: not home.running())
         await fetch(player, "/tv/radio.m3u8"), await player.head("/tv/radio.ts")
     assert last_base_kbps(home) == 100
+
+
+@in_a_loop
+async def test_the_next_event_at_a_url_is_sampled_anew(tmp_path, monkeypatch):
+    monkeypatch.setattr("airfare_video.sources.catalogue.SAMPLED_FRESH_S", 0)
+    catalogue = Catalogue(Folder(tmp_path), fresh_s=0)
+    for kbps, end in (150, "#EXT-X-ENDLIST\n"), (2500, ""):
+        write_lone_playlist(path := tmp_path / "live.m3u8", kbps)
+        path.write_text(path.read_text() + end)
+        assert await catalogue.sampled_kbps("/live.m3u8", {}) == kbps
+
+
+@in_a_loop
+async def test_a_servers_segment_belongs_to_the_title_that_it_is_named_after(tmp_path):
+    write_lone_playlist(tmp_path / "concert.m3u8", 2400), write_lone_playlist(tmp_path / "talk.m3u8", 400)
+    async with server_of(tmp_path) as url, origin(url, Home()) as player:
+        await fetch(player, "/concert.m3u8"), await player.head("/concert.ts"), await fetch(player, "/talk.m3u8")
+        assert "mb=2400" in (await player.head("/concert.ts")).headers["CMSD-Dynamic"]

@@ -135,7 +135,8 @@ class Titles:
         nearest = [each for each in viewers if each.title.folder == folder]
         watching = [each for each in nearest if each in ask.household.watching]
         if watching and not isinstance(self.catalogue.source, Folder):  # A server is too slow to ask for each segment.
-            return watching[0]
+            named = (each for each in nearest if ask.ref.startswith(_stem(each.title)))
+            return max(named, key=lambda each: len(_stem(each.title)), default=watching[0])
         if len({each.title.ref for each in nearest}) > 1 and not self.catalogue.source.transcodes:
             for viewer in nearest[:MAX_SEARCHED]:
                 with suppress(VideoError):
@@ -210,6 +211,10 @@ class Titles:
             with suppress(VideoError):
                 return await self.read(ask, ref)
         return known.title if known else None
+
+
+def _stem(title: Title) -> str:
+    return path_of(title.ref).rpartition(".")[0]
 
 
 def _has_playlist(title: Title, ref: str) -> bool:
