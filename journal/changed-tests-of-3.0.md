@@ -116,3 +116,6 @@ In 7100608 an interrupted start with no number and no room was never answered, w
 - A one-way loss excuses waits anywhere in the mesh for 12 s. A clock's jump excuses the ranks of later preemptions. Both are counted.
 - The checkers allow a refusal above a load of 90%, and 3 s to notice a break. The goals forbid no refusal and give no time for a stall, so these are the documents' own terms.
 - The audit passes prices of half to twice the saved ones, where the documents promise 30%.
+
+A second reader found the stricter checkers of `0df3dd2c` no looser anywhere, but a test in `test_breaks.py` had lost its check for malformed datagrams. That is restored.
+The new expected failure of a stream that routing moves onto a full channel passed in 5 runs of 18, with 7 to 586 packets lost in the others. Its home is now paused for 0.6 s at the move, so that it fails each time.

@@ -301,7 +301,12 @@ def test_a_stream_that_routing_moves_onto_a_channel_full_of_downloads_loses_no_b
         flood = roofs.traffic(servers["c"], roofs["d"].namespace, roofs["d"].v4)
         flooding = asyncio.create_task(flood.flood(3 * UNSHAPED_KBPS, 6))
         await asyncio.sleep(2)
-        a.namespace.run(f"ip route replace {b.v4} via {b.v4} dev wlan0 onlink")
+        a.relay.send_signal(signal.SIGSTOP)  # Otherwise it notices the move in time in about one run of four.
+        try:
+            a.namespace.run(f"ip route replace {b.v4} via {b.v4} dev wlan0 onlink")
+            await asyncio.sleep(0.6)
+        finally:
+            a.relay.send_signal(signal.SIGCONT)
         await flooding
 
     async def story(client):
