@@ -20,3 +20,6 @@ A late receipt for a forgotten probe still shows whether it really waited. The s
 **What is left.** Only sending shows whether the fade has ended. Each try runs the stream below its base layer for about 8 s, so the script still finds lost packets.
 
 **The test.** `tests/radio/capacity/test_deepest_fades.py`.
+
+**Undone, and open.** The fix of the deepest fades left a link slow after two hiccups. With the mend of that, a tester saw a link of 1.5 Mbps climb to 9 untested, and admit a start that cost another stream half its base packets.
+Both take commoner faults than the first bug, so all three changes are out. `experiments/deepest-fades.patch` has them and their tests. A link should climb only while a layer or a stream is held back, and only as far as that needs.

@@ -13,3 +13,6 @@
 **What is left.** Between 40% and the full figure, such a stream can still stay a layer too low.
 
 **The test.** `test_a_link_climbs_back_although_its_streams_present_layer_does_not_fill_it`.
+
+**Undone, and open.** The fix of the deepest fades left a link slow after two hiccups. With the mend of that, a tester saw a link of 1.5 Mbps climb to 9 untested, and admit a start that cost another stream half its base packets.
+Both take commoner faults than the first bug, so all three changes are out. `experiments/deepest-fades.patch` has them and their tests. A link should climb only while a layer or a stream is held back, and only as far as that needs.

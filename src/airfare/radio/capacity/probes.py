@@ -10,7 +10,7 @@ from collections import deque
 
 from msgspec import Struct
 
-from airfare.radio.capacity.health import FULL_S, LONG_S
+from airfare.radio.capacity.health import LONG_S
 from airfare.radio.capacity.readings import Reading
 
 PROBE_S = 0.19  # between probes on a link that carries video
@@ -38,8 +38,6 @@ class Prober:
         self.is_overdue = False  # whether the last reading took silence for a wait
         self.has_met_a_queue = False  # whether a receipt has shown a wait or a loss since the probes became overdue
         self._out: dict[int, float] = {}  # when each was sent, oldest first
-        self.has_overflowed = False  # whether a probe that was out when the link fell silent has shown a full queue
-        self._stranded: dict[int, float] = {}  # those probes
         self._transits: deque[float] = deque(maxlen=QUICKEST_OF)
         self._delay_s = 0.0
         self._delivered = self._lost = 0
@@ -57,8 +55,6 @@ class Prober:
     def take(self, receipt: Receipt) -> None:
         """A queue keeps its order, so a probe that a later one has overtaken is lost."""
         for nonce, arrived_ms in receipt.arrivals:
-            if (sent_at := self._stranded.pop(nonce, None)) is not None and self._transits:
-                self.has_overflowed |= FULL_S < arrived_ms / 1000 - sent_at - min(self._transits) < CLOCK_STEP_S
             if (sent_at := self._out.pop(nonce, None)) is not None:
                 lost = self._lost
                 self._give_up(sent_before=sent_at)
@@ -78,7 +74,6 @@ class Prober:
 
     def rest(self) -> None:
         """While the link is idle or down. What becomes of the probes that are out says nothing of its next load."""
-        self._stranded = self._out if self.is_overdue else self._stranded
         self._out, self._delivered, self._lost, self.is_overdue = {}, 0, 0, False
 
     def _give_up(self, sent_before: float) -> None:
