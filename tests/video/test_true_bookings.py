@@ -364,3 +364,13 @@ async def test_a_servers_segment_belongs_to_the_title_that_it_is_named_after(tmp
     async with server_of(tmp_path) as url, origin(url, Home()) as player:
         await fetch(player, "/concert.m3u8"), await player.head("/concert.ts"), await fetch(player, "/talk.m3u8")
         assert "mb=2400" in (await player.head("/concert.ts")).headers["CMSD-Dynamic"]
+
+
+@in_a_loop
+async def test_a_new_viewer_of_a_lone_channel_is_booked_at_its_present_bitrate(tmp_path, monkeypatch):
+    monkeypatch.setattr("airfare_video.sources.catalogue.SAMPLED_FRESH_S", 0)
+    async with origin(tmp_path, home := Home()) as player:
+        for kbps in 3200, 800:
+            write_lone_playlist(tmp_path / "live.m3u8", kbps)
+            await fetch(player, f"/to/roof{kbps}/live.m3u8"), await player.head(f"/to/roof{kbps}/live.ts")
+            assert last_base_kbps(home) == 1.25 * kbps

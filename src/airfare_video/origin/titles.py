@@ -162,7 +162,7 @@ class Titles:
             earlier = known[0].bid.ladder if known else await reservation.ladder_before_restart(not is_playlist)
         title = Title(ask.ref, (), assumed_kbps=tuple(max(1, int(kbps / HEADROOM)) for kbps, _ in earlier or ()))
         if is_playlist and not self.catalogue.source.transcodes:
-            kbps = await self.catalogue.sampled_kbps(ask.ref, ask.credentials)
+            kbps = await self.catalogue.sampled_kbps(ask.ref, ask.credentials, keeps_highest=False)
             had_tracks = earlier and not is_from_a_sample(earlier)
             if kbps and not (had_tracks and kbps <= title.assumed_kbps[-1]):  # Otherwise it is one of those tracks.
                 readings = (each.title for each in known if path_of(each.title.ref) == path_of(ask.ref))
