@@ -19,3 +19,5 @@ A tester then killed both ends of a link, whose stream counted at each of them a
 **What is left.** The figure is of the last moment of contact, and is not saved. So a start can still be squeezed in if the other side admits one too, if its link fades, or if this side restarts. [Waiting for good](what-waiting-would-cost.md) mends those, but one dead relay then stops every start beside it.
 
 **The tests.** The twelve losses of 90 s in `tests/protocol/silence/test_no_way_round.py`, which were expected failures, and the two there in which a dead relay keeps no seat.
+
+**Counting one seat between two dead relays is undone.** A tester showed that two streams of one home then passed for one, and a start loaded the air to 115%. A start that waits is the lesser harm. Seats should be told by link.

@@ -5,9 +5,8 @@ ahead in the end, but leave the relay the base load that it last told its neighb
 """
 
 import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Mapping
-from itertools import filterfalse
 
 from airfare.protocol.allocation.allocator import Allocator
 from airfare.protocol.allocation.facts import LinkFacts
@@ -72,24 +71,19 @@ class DarkSeats:
         self._links: dict[int, LinkFacts] = {}  # by relay
 
     def review(self) -> None:
-        kbps = {tag: KBPS * TOLD_SEATS_STEP * steps.total() for tag, steps in self._steps_by_relay().items()}
+        roll = self._roll
+        kbps = {
+            tag: KBPS * self._load_at(tag) for tag in roll.sought if not (tag in roll.members or roll.covering(tag))
+        }
         for tag in [tag for tag, link in self._links.items() if link.owed_kbps != kbps.get(tag)]:
             self._allocator.remove_link(self._links.pop(tag))
         for tag in [tag for tag in kbps if kbps[tag] and tag not in self._links]:
             link = self._links[tag] = LinkFacts(link_of(tag, 0), "?", "?", KBPS, is_up=False, owed_kbps=kbps[tag])
             self._allocator.set_link(link, -math.inf)
 
-    def _steps_by_relay(self) -> dict[int, Counter[int]]:
-        """Both ends of a link tell of its streams. So a relay adds only what its listeners do not count already."""
-        roll, counted = self._roll, dict[int, Counter[int]]()
-        dark = [tag for tag in roll.sought if tag not in roll.members and roll.last_seats_of(tag)]
-        listeners = {tag: {each for each in roll.members.values() if tag in each.card.hears} for tag in dark}
-        for tag in sorted(filterfalse(roll.covering, dark), key=lambda tag: -len(listeners[tag])):
-            known = [steps for other, steps in counted.items() if listeners[tag] <= listeners[other]]
-            counted[tag] = self._steps_by_home(tag) - sum(known, Counter[int]())
-        return counted
-
-    def _steps_by_home(self, relay: int) -> Counter[int]:
+    def _load_at(self, relay: int) -> float:
         """A home that we can reach has no stream there any more, or its path would be a way to reach that relay."""
+        if not (seats := self._roll.last_seats_of(relay)):
+            return 0
         reached = self._books.homes_in_touch() | self._roll.members.keys()
-        return Counter({home: steps for home, steps in self._roll.last_seats_of(relay) if home not in reached})
+        return TOLD_SEATS_STEP * sum(steps for home, steps in seats if home not in reached)
