@@ -11,3 +11,5 @@
 **The cost.** If the stopped router's link is slower than another absent one's, its airtime is counted too low.
 
 **The test.** `test_a_router_whose_relay_has_stopped_keeps_its_figure_beside_a_base_layer`.
+
+**What it costs.** A tester stopped the relays of a slow and a fast router, and the slow one was then sent 21 Mbps on a link of 5, where it had been sent 3. That is what no shaper does, and the old bug took a household from 13 to 2 Mbps, so the fix stays. The fence should remember stopped relays' MAC addresses.

@@ -11,3 +11,5 @@
 **Tests.** `tests/video/test_true_bookings.py`.
 
 **What a second tester found.** A lone playlist got the ladder of a title that had been left in its folder. The kept ladders now serve only segments.
+
+**Open.** A live player resumes with its variant's playlist, which is then booked as a lone one. A third tester saw that once.

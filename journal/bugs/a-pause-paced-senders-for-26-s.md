@@ -9,3 +9,5 @@
 **Test.** `tests/client/test_feed.py`.
 
 **What a second tester found.** Behind 256 kbps the quickening overshot, and every new connection did so again. Only the first paced connection quickens now. Behind 64 kbps, 500 streams never settle, as before.
+
+**Open.** A third tester found that a second such pause is slow again, since a connection that has settled does not allow the next to quicken.

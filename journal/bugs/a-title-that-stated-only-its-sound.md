@@ -13,3 +13,5 @@
 **What a second tester found.** Honest titles froze while a distant server was sampled, a channel's base layer followed each scene, and a measured slideshow was refused. Now the lowest rendition decides, samples are fetched together, a film's last ten minutes, a channel keeps its highest, and a measured title is not sampled.
 
 **What a third tester found.** The next event at a URL got the ended one's sample. A film's sample now lasts only while its playlist is unchanged.
+
+That tester also found that a lone channel whose bitrate had been lowered stayed refused. Only titles with a false manifest keep their highest sample now. One missing variant still makes such a title answer 404.
