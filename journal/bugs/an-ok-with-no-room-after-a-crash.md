@@ -39,3 +39,6 @@ A tester lost a confirmed start with that, in 4 runs of 6: a program called `sta
 With the rule taken out, a saved scenario and chaos seed 1041 had starts that were never answered. In both, the home's own disk lacked the row, and no `ok` goes out before that has it. So the rule now holds only for such rows.
 
 **What is left.** Any other repeat with no number gets 503 while there is no room, which is an expected failure. A lost or restored disk lacks confirmed rows too, so the rule can still err if every replica has also lost the rank. Leaving out the disks that are known to be lost left both of those starts unanswered.
+
+**Another tester lost a confirmed start that way,** in 7 runs of 9: a busy home was killed just after the `ok`, and came back with an empty disk. Now the rule does not hold for a request that takes a number, and the API gives one to every start.
+So only the simulator's unnumbered senders still get that refusal. Over HTTP, such a repeat from `curl` gets 503 until there is room, which the saved scenario and seed 1041 no longer show. The rule should go once the `ok` waits for the replicas to know of it.

@@ -654,3 +654,18 @@ def test_a_start_that_never_reached_its_homes_disk_is_refused_after_a_crash_alth
     scenario = mesh(links, start(5, "ab"), Crash(8, "a"), Restart(12, "a"))
     lines = Simulation(scenario, Hazards(disks=(DiskTrouble("a", 4, 9, DiskState.FULL),))).finish()
     assert [reply.result for reply in replies(lines)] == ["refused"]
+
+
+def test_a_new_call_with_a_new_number_does_not_withdraw_a_start_that_its_homes_disk_has_lacked():
+    """A lost disk lacks confirmed starts too, and their ranks may not have reached the replicas."""
+    links = [link("ab", ((0, 10), (9, 0.3))), link("aw", channel=2)]
+    hazards = Hazards(disks=(DiskTrouble("a", 4, 9, DiskState.FULL),))
+    simulation = Simulation(mesh(links, Crash(8, "a"), Restart(12, "a")), hazards)
+    simulation.run_until(5)
+    request = stream.Start(Stream("s", "b", LADDERS["flat"], 4e9))
+    number = ask(simulation, "a", replace(request, number=stream.NEW_NUMBER)).number
+    simulation.hosts["a"].ask(replace(request, number=number), lambda reply: None)
+    simulation.run_until(12.1)
+    new_call = replace(request, number=stream.NEW_NUMBER, waited_s=7)
+    assert ask_with_numbers(simulation, new_call).result is Result.UNAVAILABLE
+    assert simulation.relay("a").session("s")
