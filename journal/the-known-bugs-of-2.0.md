@@ -79,3 +79,28 @@ The same was done at `23ea3071`, again with no promise broken. In the third pair
 | `test_bursts`, `test_close_calls` | They too pass by their seeds: 2 and 4 of 12 others are late. |
 | the emulated valley's power cut | Once, with about 70 busy processes on 32 cores, streams resumed up to 4 s late. With priority, three runs took 5.8 s at most, against 10. Starvation is the likely cause. |
 | seven tests of the gate and the Linux radio, under pauses of 300 ms or on starved cores | [Three causes](bugs/real-time-tests-on-a-busy-machine.md) were found in the tests themselves. They are about a fade between plain routers, a channel's first stream, its first moment, `why` and a flood, a fenced download, a film beside a download, and the valley. |
+
+## Fresh chaos at `ef3bc49a`
+
+Of 5,200 runs from seed 72000000, 17 were wrong and 3 late. None is traced. The unanswered starts, the stale rates in harsh air and the dips before a start look like known issues.
+Seeds 72002872, 72003409, 72004097 and 72004307 pass at `7ae0cc0f`, which had a milder judge and other timing.
+
+| seed | mesh | first breach |
+| --- | --- | --- |
+| 72000282 | grid of 8, fair | answer at 40.15 s: the start of s4 had no answer for 101.1 s |
+| 72000684 | clique of 5, harsh | stale at 97.86 s: s0 is active for 0.28 s too long on a broken path |
+| 72002392 | grid of 6, bad disks | optimum at 623.47 s: utility is 0.0% of the optimum, in steady state since 35.74 s, 0.2 s before a start is answered |
+| 72002613 | clique of 5, fair | optimum at 621.89 s: utility is 0.0% of the optimum, in steady state since 67.06 s, 0.8 s before a start is answered |
+| 72002702 | grid of 9, wild clocks | answer at 59.00 s: the start of s2 had no answer for 107.1 s |
+| 72002755 | dumbbell of 9, harsh | stale at 15.72 s: s0 is active for 0.28 s too long on a broken path |
+| 72002872 | chain of 8, slow processors | preemption at 36.52 s: s1 was preempted, though it fits beside those that outrank it, at 0.703 |
+| 72002970 | chain of 7, one-way loss | answer at 46.72 s: the start of s9 had no answer for 115.8 s |
+| 72003374 | ring of 12, slow processors | squeezed at 8.57 s: s20 was admitted, and base layers load a group to 9.792 |
+| 72003409 | dumbbell of 6, fair | recovery at 144.00 s: the start of s7 has no answer, though r runs and has a live neighbour |
+| 72003821 | grid of 6, fair | answer at 32.07 s: the start of s1 had no answer for 87.8 s |
+| 72003897 | tree of 6, harsh | stale at 31.60 s: s1 is active for 0.08 s too long on a broken path |
+| 72004097 | clique of 5, bad disks | overload at 11.00 s: load up to 0.983 for 0.27 s in the group of u-q 0.36, e-t 0.30, u-t 0.21, u-z 0.10 |
+| 72004111 | dumbbell of 11, fair | optimum at 66.04 s: utility is 0.0% of the optimum, in steady state since 24.00 s, 3.2 s before a start is answered |
+| 72004129 | star of 4, one-way loss | answer at 53.00 s: the start of race26 had no answer for 98.2 s |
+| 72004257 | grid of 8, fair | optimum at 51.23 s: utility is 89.7% of the optimum, in steady state since 13.00 s, 0.5 s before a start is answered |
+| 72004307 | village of 10, harsh | overload at 35.44 s: load up to 0.969 for 0.56 s in the group of r-g 0.85, g-y 0.12 |

@@ -31,3 +31,5 @@ After both mends, all 722 real-time cases passed or failed as expected beside 45
 
 **Third cause: a download that was not greedy.** The test of weights at a later hop gave 3.4 for 3 in 2 of 50 runs with pauses, and 2.98 to 3.01 in the others.
 In both failures the shares were exact until one connection's TCP, which had left a hole unrepaired for 3 s, filled its window of 2 MB and idled for half a second. Why it left the hole is not known. Each household now has two connections, with the same limit.
+
+**Still failing under busy loops and pauses of 300 ms, and not traced.** The test of a claimed capacity could not send its flood fast enough (2 of 2). `why` in a lane gave 5,689 for 6,180 (1 of 1). The valley lacked its last four base packets (1 of 2).
