@@ -436,3 +436,14 @@ def test_the_size_of_a_box_of_media_is_right_after_parameters_are_put_in(form):
         return
     size = int.from_bytes(mdat[:4])
     assert {0: len(mdat), 1: int.from_bytes(mdat[8:16])}.get(size, size) == len(mdat)
+
+
+@pytest.mark.parametrize(
+    ("header", "value", "status"),
+    [("If-Match", '"a"', 412), ("If-Match", "*", 200), ("If-None-Match", "*", 304), ("If-None-Match", '"a"', 200)],
+)
+@in_a_loop
+async def test_a_conditional_request_is_judged_as_for_a_file_with_no_validator(title, header, value, status):
+    async with origin(title, Home()) as player:
+        for url in "/manifest.mpd", "/low-01.m4s":
+            assert (await player.head(url, headers={header: value})).status == status

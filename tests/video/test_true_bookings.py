@@ -156,7 +156,7 @@ def write_lone_playlist(path, kbps):
 
 @in_a_loop
 async def test_a_channel_that_begins_with_a_still_has_room_to_rise_and_is_then_booked_anew(tmp_path, monkeypatch):
-    monkeypatch.setattr("airfare_video.sources.catalogue.SAMPLED_FRESH_S", 0)
+    monkeypatch.setattr("airfare_video.sources.samples.SAMPLED_FRESH_S", 0)
     write_lone_playlist(tmp_path / "news.m3u8", 40)
     async with origin(tmp_path, home := Home(), terms=TERMS) as player:
         await fetch(player, "/news.m3u8"), await player.head("/news.ts")
@@ -308,7 +308,7 @@ async def test_of_an_honest_light_film_only_the_lowest_rendition_is_sampled_and_
         asked.append(request.path)
         return web.FileResponse(tmp_path / request.match_info["name"])
 
-    monkeypatch.setattr("airfare_video.sources.catalogue.SAMPLED_FRESH_S", 0)
+    monkeypatch.setattr("airfare_video.sources.samples.SAMPLED_FRESH_S", 0)
     asked = []
     write_light_master(tmp_path)
     for kbps in 140, 300:
@@ -326,7 +326,7 @@ async def test_a_quiet_scene_does_not_lower_a_sampled_channels_rate_and_a_measur
     async def base_kbps():
         return (await catalogue.title("/master.m3u8", {})).ladder[0][0]
 
-    monkeypatch.setattr("airfare_video.sources.catalogue.SAMPLED_FRESH_S", 0)
+    monkeypatch.setattr("airfare_video.sources.samples.SAMPLED_FRESH_S", 0)
     catalogue = Catalogue(Folder(tmp_path))
     write_light_master(tmp_path)
     for kbps in 800, 40:
@@ -350,12 +350,12 @@ async def test_a_lone_playlist_does_not_get_the_ladder_of_a_title_that_was_left_
 
 @in_a_loop
 async def test_the_next_event_at_a_url_is_sampled_anew(tmp_path, monkeypatch):
-    monkeypatch.setattr("airfare_video.sources.catalogue.SAMPLED_FRESH_S", 0)
+    monkeypatch.setattr("airfare_video.sources.samples.SAMPLED_FRESH_S", 0)
     catalogue = Catalogue(Folder(tmp_path), fresh_s=0)
     for kbps, end in (150, "#EXT-X-ENDLIST\n"), (2500, ""):
         write_lone_playlist(path := tmp_path / "live.m3u8", kbps)
         path.write_text(path.read_text() + end)
-        assert await catalogue.sampled_kbps("/live.m3u8", {}) == kbps
+        assert (await catalogue.samples.of("/live.m3u8", "/live.m3u8", {})).latest_kbps == kbps
 
 
 @in_a_loop
@@ -368,7 +368,7 @@ async def test_a_servers_segment_belongs_to_the_title_that_it_is_named_after(tmp
 
 @in_a_loop
 async def test_a_new_viewer_of_a_lone_channel_is_booked_at_its_present_bitrate(tmp_path, monkeypatch):
-    monkeypatch.setattr("airfare_video.sources.catalogue.SAMPLED_FRESH_S", 0)
+    monkeypatch.setattr("airfare_video.sources.samples.SAMPLED_FRESH_S", 0)
     async with origin(tmp_path, home := Home()) as player:
         for kbps in 3200, 800:
             write_lone_playlist(tmp_path / "live.m3u8", kbps)

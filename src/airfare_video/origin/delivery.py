@@ -140,6 +140,7 @@ class Answer:
     """Entering it sends the headers. After that, trouble can be told only by cutting the connection."""
 
     def __init__(self, ask: Ask, viewer: Viewer, size: int | None, headers: dict[str, str]) -> None:
+        _check_preconditions(ask.request)
         media_type = (MEDIA_TYPES | MANIFEST_TYPES).get(suffix_of(ask.ref), "application/octet-stream")
         self.response = web.StreamResponse(
             status=HTTPStatus.PARTIAL_CONTENT if "Content-Range" in headers else HTTPStatus.OK,
@@ -186,6 +187,14 @@ class Answer:
         if kbps != self._limited_for_kbps and (tcp := self._request.get_extra_info("socket")):
             tcp.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, round(BURST_GAIN * 125 * kbps) or UNLIMITED)
             self._limited_for_kbps = kbps
+
+
+def _check_preconditions(request: web.Request) -> None:
+    """The file exists, and the origin gives out no validators, so only `*` matches (RFC 9110, section 13.1)."""
+    if request.headers.get("If-Match", "*") != "*":
+        raise web.HTTPPreconditionFailed
+    if request.headers.get("If-None-Match") == "*":
+        raise web.HTTPNotModified
 
 
 def _about(ask: Ask, viewer: Viewer) -> dict[str, str]:

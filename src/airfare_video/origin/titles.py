@@ -39,7 +39,7 @@ from airfare_video.viewers.viewer import Viewer
 
 MAX_SEARCHED = 16
 """Of the manifests in one folder, those with the most similar names are searched for a file."""
-MAX_WATCHED = 20_000
+MAX_WATCHED = 60_000
 
 
 class Titles:
@@ -52,7 +52,7 @@ class Titles:
         self.catalogue = catalogue
         self._villages = villages
         self._watched: dict[tuple[Place, int], Ladder] = {}
-        """By household and the hash of a folder, the latest last. A player reads no manifest after a long pause."""
+        """By household and the hash of a folder or playlist, the latest last. A resuming player reads no manifest."""
 
     async def answer(self, attempt: Callable[[], Awaitable[Result]]) -> Result:
         return await attempt()
@@ -105,11 +105,11 @@ class Titles:
         player = ask.mark.player if ask.mark else ""
         title = title.main_picture if mark else title
         viewer = ask.household.viewer(ask.screen, player, title, partial(Bid.of_player, headroom=headroom))
-        key = ask.household.reservation.place, hash(title.folder)
-        self._watched.pop(key, None)
-        self._watched[key] = viewer.bid.ladder
-        if len(self._watched) > MAX_WATCHED:
-            del self._watched[next(iter(self._watched))]
+        for path in *_playlists(title)[:MAX_SEARCHED], title.folder:
+            self._watched.pop(key := (ask.household.reservation.place, hash(path)), None)
+            self._watched[key] = viewer.bid.ladder
+            if len(self._watched) > MAX_WATCHED:
+                del self._watched[next(iter(self._watched))]
         return viewer
 
     async def viewer_of_file(self, ask: Ask) -> Viewer:
@@ -134,19 +134,20 @@ class Titles:
         folder = max((each.title.folder for each in viewers), key=len)
         nearest = [each for each in viewers if each.title.folder == folder]
         watching = [each for each in nearest if each in ask.household.watching]
-        if watching and not isinstance(self.catalogue.source, Folder):  # A server is too slow to ask for each segment.
-            named = (each for each in nearest if ask.ref.startswith(_stem(each.title)))
-            return max(named, key=lambda each: len(_stem(each.title)), default=watching[0])
-        if len({each.title.ref for each in nearest}) > 1 and not self.catalogue.source.transcodes:
+        is_remote = bool(watching) and not isinstance(self.catalogue.source, Folder)
+        if len({each.title.ref for each in nearest}) > 1 and (is_remote or not self.catalogue.source.transcodes):
             for viewer in nearest[:MAX_SEARCHED]:
                 with suppress(VideoError):
-                    if await self._lists(ask, viewer.title):
+                    if await self._lists(ask, viewer.title, may_ask=not is_remote):
                         return viewer
-        return nearest[0]
+        return watching[0] if is_remote else nearest[0]
 
-    async def _lists(self, ask: Ask, title: Title) -> bool:
+    async def _lists(self, ask: Ask, title: Title, may_ask: bool = True) -> bool:
+        """A server is too slow to ask for each segment."""
         if suffix_of(ask.ref) == ".m3u8":
             return _has_playlist(title, ask.ref)
+        if not may_ask:
+            return await self.catalogue.is_known_to_list(title, ask.ref)
         title = title if title.renditions else replace(title, sounds=(Track(0, title.ref),))
         return await self.renditions(ask, title).track_of(Part(ask.ref)) is not None
 
@@ -156,13 +157,16 @@ class Titles:
         if listers := [each for each in known if _has_playlist(each.title, ask.ref)]:
             return listers[0]
         is_playlist = suffix_of(ask.ref) == ".m3u8"  # A segment may end a pause, but this may open another title.
-        earlier = None if is_playlist else self._ladder_before_pause(ask)
+        earlier = before_pause = self._ladder_before_pause(ask)
         if not (earlier or any(each.title.renditions for each in known)):
             reservation = ask.household.reservation
             earlier = known[0].bid.ladder if known else await reservation.ladder_before_restart(not is_playlist)
         title = Title(ask.ref, (), assumed_kbps=tuple(max(1, int(kbps / HEADROOM)) for kbps, _ in earlier or ()))
+        if is_playlist and before_pause:  # All the playlists of that title share one viewer.
+            resumed = (each.title for each in known if each.title.assumed_kbps == title.assumed_kbps)
+            return self.viewer(ask, next(resumed, title))
         if is_playlist and not self.catalogue.source.transcodes:
-            kbps = await self.catalogue.sampled_kbps(ask.ref, ask.credentials, keeps_highest=False)
+            kbps = (await self.catalogue.samples.of(ask.ref, ask.ref, ask.credentials)).latest_kbps
             had_tracks = earlier and not is_from_a_sample(earlier)
             if kbps and not (had_tracks and kbps <= title.assumed_kbps[-1]):  # Otherwise it is one of those tracks.
                 readings = (each.title for each in known if path_of(each.title.ref) == path_of(ask.ref))
@@ -174,7 +178,8 @@ class Titles:
 
     def _ladder_before_pause(self, ask: Ask) -> Ladder | None:
         folders = accumulate(f"{name}/" for name in folder_of(ask.ref).split("/")[:-1])
-        ladders = [self._watched.get((ask.household.reservation.place, hash(folder))) for folder in folders]
+        paths = [path_of(ask.ref)] if suffix_of(ask.ref) == ".m3u8" else folders
+        ladders = [self._watched.get((ask.household.reservation.place, hash(path))) for path in paths]
         return next(filter(None, reversed(ladders)), None)
 
     async def _title_that_lists(self, ask: Ask, manifests: list[str]) -> Title | None:
@@ -213,10 +218,10 @@ class Titles:
         return known.title if known else None
 
 
-def _stem(title: Title) -> str:
-    return path_of(title.ref).rpartition(".")[0]
+def _playlists(title: Title) -> list[str]:
+    playlists = *(track.playlist for track in title.tracks), *title.spare_playlists
+    return [path_of(each) for each in playlists if isinstance(each, str)]
 
 
 def _has_playlist(title: Title, ref: str) -> bool:
-    playlists = *(track.playlist for track in title.tracks), *title.spare_playlists
-    return any(isinstance(each, str) and path_of(each) == path_of(ref) for each in playlists)
+    return path_of(ref) in _playlists(title)

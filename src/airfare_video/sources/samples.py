@@ -1,0 +1,81 @@
+"""Measures the bitrate of an HLS playlist from the sizes of a few of its segments."""
+
+import asyncio
+import math
+import time
+from collections.abc import Awaitable, Callable, Mapping
+from contextlib import suppress
+from dataclasses import dataclass, field
+from functools import partial
+from itertools import compress
+
+from airfare_video.errors import Missing
+from airfare_video.manifests import hls
+from airfare_video.manifests.title import MAX_MEDIA_KBPS, Locate, Part, path_of
+from airfare_video.sources.source import Source
+from airfare_video.tasks import in_thread
+
+MAX_SAMPLED = 1000
+MAX_COUNTED_BYTES = 4_000_000
+"""Of a segment whose server states no length."""
+SAMPLED_FRESH_S, SAMPLED_KEPT_S = 20.0, 600.0
+"""How often a playlist is read again; and for how long a measurement counts."""
+
+
+@dataclass
+class Sample:
+    kbps: dict[float, int] = field(default_factory=dict)  # by the time of each measurement, the latest last
+    ended_text: int | None = None  # the hash of the playlist that was measured, if it had ended
+
+    @property
+    def latest_kbps(self) -> int:
+        return next(reversed(self.kbps.values()), 0)
+
+    @property
+    def highest_kbps(self) -> int:
+        """A quiet scene does not lower this."""
+        return max(self.kbps.values(), default=0)
+
+
+class Samples:
+    def __init__(
+        self, source: Source, locate: Locate, read: Callable[[Part, Mapping[str, str]], Awaitable[bytes]]
+    ) -> None:
+        self._source, self._locate, self._read = source, locate, read
+        self._samples: dict[int, Sample] = {}
+
+    async def of(self, playlist: str, title: str, headers: Mapping[str, str]) -> Sample:
+        """It is empty if no segment's size can be learned. Raises VideoError.
+
+        A server may tell titles apart only by their queries, and may sign a title's playlists anew at each reading.
+        """
+        query = (each for each in title.partition("?")[2].split("&") if each and not each.startswith("_HLS_"))
+        key, now = hash((path_of(playlist), *query)), time.monotonic()
+        last = self._samples.get(key, Sample())
+        recent = {at: kbps for at, kbps in last.kbps.items() if now < at + SAMPLED_KEPT_S}
+        if recent and now < max(recent) + SAMPLED_FRESH_S:
+            return last
+        text = await self._read(Part(playlist), headers)
+        is_same = recent and hash(text) == last.ended_text
+        if not (kbps := last.latest_kbps if is_same else await self._measure(playlist, text, headers)):
+            return Sample()
+        is_live = b"#EXT-X-ENDLIST" not in text
+        sample = self._samples[key] = Sample(recent | {now: kbps}) if is_live else Sample({now: kbps}, hash(text))
+        if len(self._samples) > MAX_SAMPLED:
+            del self._samples[next(iter(self._samples))]
+        return sample
+
+    async def _measure(self, playlist: str, text: bytes, headers: Mapping[str, str]) -> int:
+        url = self._source.url_of(path_of(playlist))
+        segments = await in_thread(partial(hls.read_samples, url, text, self._locate))
+        sizes = await asyncio.gather(*(self._size_of(each.part, headers) for each in segments))
+        size, duration_s = sum(filter(None, sizes)), sum(each.duration_s for each in compress(segments, sizes))
+        return size and max(1, math.ceil(min(size / 125 / duration_s, MAX_MEDIA_KBPS)))
+
+    async def _size_of(self, part: Part, headers: Mapping[str, str]) -> int | None:
+        if part.span:
+            return len(part.span)
+        with suppress(Missing):  # A live segment may just have gone.
+            async with self._source.open(part, headers) as body:
+                return body.size or len(await body.peek(MAX_COUNTED_BYTES))
+        return None
