@@ -230,10 +230,7 @@ def test_paced_subscriptions_quicken_for_as_long_as_heartbeats_meet_no_queue(fai
     async def story():
         pace = Pace()
         for _ in range(failures + 1):
-            connection = Connection(asyncio.Event().wait, Pauses(), after_failure=False, pace=pace)
-            for n in range(700):
-                connection.join(Subscription(str(n)), Refresh(str(n)))
-            connection._follows.extend([math.inf] * 50)
+            connection = after_a_burst(pace, 700)
             connection._choose_next_pace(went_quiet=True)
             pace = connection.next_pace
         for beat in range(10):
@@ -241,6 +238,37 @@ def test_paced_subscriptions_quicken_for_as_long_as_heartbeats_meet_no_queue(fai
         return len(connection._next_changes())
 
     assert (asyncio.run(story()) > 20) == is_quicker
+
+
+def after_a_burst(pace, count):
+    connection = Connection(asyncio.Event().wait, Pauses(), after_failure=False, pace=pace)
+    for n in range(count):
+        connection.join(Subscription(str(n)), Refresh(str(n)))
+    connection._follows.extend([math.inf] * 50)
+    return connection
+
+
+@pytest.mark.parametrize(("has_queue", "per_s"), [(False, 20), (True, 10)])
+def test_subscriptions_take_over_half_a_minute_only_if_a_quicker_pace_has_built_a_queue(has_queue, per_s):
+    async def story():
+        connection = after_a_burst(Pace(20, 600), 600)
+        connection._has_queue = has_queue
+        connection._choose_next_pace(went_quiet=True)
+        return connection.next_pace
+
+    assert asyncio.run(story()).per_s == per_s
+
+
+def test_a_pace_may_quicken_again_once_the_connection_before_has_settled():
+    async def story():
+        connection = after_a_burst(Pace(20, 600), 600)
+        connection._pace = Pace()
+        connection._take(Bulletin({id: active(str(id), 1) for id in connection.subscriptions}), 0)
+        connection._fit_pace(Bulletin(alive=True, open_s=1), 1)
+        connection._choose_next_pace(went_quiet=True)
+        return connection.next_pace
+
+    assert asyncio.run(story()).may_quicken
 
 
 def test_heartbeats_that_keep_arriving_a_second_old_renew_no_rate(play, monkeypatch):
