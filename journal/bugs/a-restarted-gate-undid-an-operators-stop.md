@@ -11,6 +11,6 @@ The gate of 2.0.0 gave no asker, so in a store of that version its own stops loo
 
 **The cost.** A household that was quiet just before the restart, and draws within 15 s after it, has a fair share and no stream until it is quiet again.
 
-**What is left.** The relay remembers a stop for ten minutes, as for any stream. A household that has drawn for longer than that since its stop gets a stream from a restarted gate.
+**What was left.** A stop that was [over ten minutes old](a-gate-forgot-an-old-stop.md).
 
 **The tests.** `test_an_operators_stop_outlasts_a_restart_of_the_gate` and `test_after_a_restart_of_a_real_gate_and_its_relay_only_a_stopped_household_has_no_stream` in `tests/gate/test_orders.py`.

@@ -6,8 +6,9 @@ from contextlib import aclosing
 
 import pytest
 
+from airfare.daemon.gatewatch import GateWatch
 from airfare.gate.household import Household
-from airfare.gate.orders import Stops
+from airfare.gate.orders import STOPS_FILE, Stops
 from airfare.gate.settings import GateSettings
 from airfare.model.gate import LOWEST_PRIORITY, GateReport, Reason
 from airfare.model.status import SessionStatus
@@ -115,18 +116,51 @@ def test_an_operators_stop_outlasts_a_restart_of_the_gate(monkeypatch, home, is_
     play(monkeypatch, home, after)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the relay remembers a stop for ten minutes")
-def test_a_stop_outlasts_a_restart_of_the_gate_after_its_relay_has_forgotten_it(monkeypatch, home):
+@pytest.mark.parametrize("sees_the_stop", [True, False])
+def test_a_stop_outlasts_restarts_of_the_gate_after_its_relay_has_forgotten_it(
+    monkeypatch, home, tmp_path, sees_the_stop
+):
     async def before(table):
         await home.stop(await next_stream(home, table, Borrowing.FIRST))
+        await until(lambda: path.exists() or not sees_the_stop, "the gate to save it", 10)
+
+    async def while_the_gate_is_dead():
+        watch, sessions = GateWatch(), await home.sessions(partial=True)
+        watch.expect(True)
+        watching = asyncio.create_task(watch.run(lambda: sessions, None, path))
+        await until(path.exists, "the relay to save it", 10)
+        watching.cancel()
 
     async def after(table):
         home.report, home.ended, table.busy = GateReport(), {}, {FARM}
         await until(lambda: home.running or Reason.STOPPED in home.report.unmanaged, "a verdict", 10)
         assert not home.running
 
-    play(monkeypatch, home, before)
-    play(monkeypatch, home, after)
+    monkeypatch.setattr("airfare.daemon.gatewatch.REPORT_S", 0.01)
+    play(monkeypatch, home, before, path := tmp_path / "stops")
+    if not sees_the_stop:
+        asyncio.run(while_the_gate_is_dead())
+    for _ in range(2):
+        play(monkeypatch, home, after, path)
+
+
+def test_a_saved_stop_ends_once_its_household_has_been_quiet(tmp_path):
+    asyncio.run(Stops(15, path := tmp_path / "stops").save(0, [FARM]))
+    for still_drawing in [FARM], []:
+        (stops := Stops(15, path)).read(5000, [])
+        assert stops.holds(5014, FARM) and not stops.holds(5016, FARM)
+        asyncio.run(stops.save(5016, still_drawing))
+    assert not Stops(15, path).holds(0, FARM)
+
+
+def test_a_stop_that_cannot_be_saved_is_logged_once_and_saved_later(tmp_path, caplog):
+    stops = Stops(15, path := tmp_path / "missing" / "stops")
+    for now in range(3):
+        asyncio.run(stops.save(now, [FARM]))
+    assert caplog.text.count("cannot save") == 1
+    path.parent.mkdir()
+    asyncio.run(stops.save(3, [FARM]))
+    assert Stops(15, path).holds(0, FARM)
 
 
 def listed(suffix, ended_s=None, **how):
@@ -248,5 +282,7 @@ def test_after_a_restart_of_a_real_gate_and_its_relay_only_a_stopped_household_h
         roofs["a"].start_relay(), roofs["a"].start_gate()
         await until(verdict, "a verdict", PATIENCE_S)
         assert (verdict() == "stopped") == is_stopped
+        path = roofs["a"].folder / "data" / STOPS_FILE
+        await until(lambda: Stops(15, path).holds(0, FARM) == is_stopped, "the stop to be saved", PATIENCE_S)
 
     roofs.play("a", story)

@@ -1,12 +1,16 @@
 """Hands an operator's cap or stop on from one of a household's streams to the next.
 
-The gate saves nothing. Its relay remembers a stopped stream for ten minutes, with its cap and who stopped it. So that
-is where the gate reads them, even after it has restarted.
+A relay remembers a stopped stream for ten minutes, with its cap and who stopped it. So that is where the gate reads
+them, even after it has restarted. A stop can stand for longer, so the stopped households are also kept in a file.
 """
 
+import asyncio
+import logging
+import math
 import secrets
 import time
 from collections.abc import Iterable, Sequence
+from pathlib import Path
 from typing import TypeAlias
 
 from airfare.client import Client, ClientError
@@ -15,7 +19,11 @@ from airfare.gate.household import Household
 from airfare.model.gate import NAME_PREFIX
 from airfare.model.status import SessionStatus
 from airfare.model.stream import Borrowing, Grant, Match, Packets, Result, State, Stream, is_own_number
+from airfare.radio.linux.files import save_lines
 
+log = logging.getLogger(__name__)
+
+STOPS_FILE = "stopped-households"  # in the relay's data directory
 ASKER = 1  # given with the gate's starts and stops, so that its own stops can be told from an operator's
 FORGET_S = 660.0  # after a stream was last listed. Its relay has forgotten it by then.
 REPLACING_S = 10.0  # after an operator's stop, within which the gate ends a stream that was replacing the stopped one
@@ -23,9 +31,6 @@ SUFFIX_BYTES = 4  # of a stream's name. A store of 2.0.0 has shorter ones, and d
 
 _Names: TypeAlias = dict[str, float]
 """Streams, each with the time at which it was last known to exist."""
-
-_Prefixes: TypeAlias = tuple[str | None, str | None]
-"""The source and the destination that all of a household's streams match."""
 
 
 def is_an_operators_stop(grant: Grant) -> bool:
@@ -36,10 +41,11 @@ def is_an_operators_stop(grant: Grant) -> bool:
 class Stops:
     """The operators' stops of earlier gates' streams. One stands until its household has been quiet."""
 
-    def __init__(self, quiet_s: float) -> None:
-        self._quiet_s = quiet_s
+    def __init__(self, quiet_s: float, path: Path | None = None) -> None:
+        self._quiet_s, self._path = quiet_s, path
         self._known: _Names = {}  # this gate's own streams, and those whose stops it has judged
-        self._held_until: dict[_Prefixes, float] = {}
+        self._saved, self._is_failing = _read_stops(path) if path else set(), False
+        self._held_until = dict.fromkeys(self._saved, math.inf)  # Their time to be quiet begins at the first listing.
 
     def new_name(self, now: float, household: Household) -> str:
         name = f"{NAME_PREFIX}{household.prefix} {secrets.token_hex(SUFFIX_BYTES)}"
@@ -58,15 +64,48 @@ class Stops:
                     self._held_until[prefixes] = now + self._quiet_s
         self._known |= {each.stream.name: now for each in sessions if each.stream.name in self._known}
         self._known = {name: at for name, at in self._known.items() if at > now - FORGET_S}
-        self._held_until = {prefixes: until for prefixes, until in self._held_until.items() if now < until}
+        self._held_until = {each: min(at, now + self._quiet_s) for each, at in self._held_until.items() if now < at}
 
     def holds(self, now: float, household: Household) -> bool:
         """Whether a household that draws now has had no time to be quiet since its stop was read."""
         return bool(self._held_until) and now < self._held_until.get(_prefixes(household.match(Borrowing.NEVER)), now)
 
+    async def save(self, now: float, still_drawing: Iterable[Household] = ()) -> None:
+        """Takes the stopped households that have not been quiet. After a failure, the next call tries again."""
+        standing = {prefixes for prefixes, until in self._held_until.items() if now < until}
+        standing |= {_prefixes(each.match(Borrowing.NEVER)) for each in still_drawing}
+        if self._path is None or standing == self._saved:
+            return
+        try:
+            await asyncio.to_thread(save_lines, self._path, sorted(standing))
+            self._saved, self._is_failing = standing, False
+        except OSError as error:
+            if not self._is_failing:
+                log.warning("cannot save the stopped households, so a restart may undo their stops: %s", error)
+            self._is_failing = True
 
-def _prefixes(match: Match | None) -> _Prefixes:
-    return (match.source, match.destination) if match else (None, None)
+
+async def save_for_a_dead_gate(path: Path | None, sessions: Sequence[SessionStatus]) -> None:
+    """Its relay adds the stops that the gate may not have seen, since it may forget them before the gate is back."""
+    if any(is_an_operators_stop(each.grant) for each in sessions):
+        stops = await asyncio.to_thread(Stops, math.inf, path)
+        stops.read(now := time.monotonic(), sessions)
+        await stops.save(now)
+
+
+def _read_stops(path: Path) -> set[str]:
+    try:
+        return set(path.read_text(errors="replace").splitlines())
+    except FileNotFoundError:
+        return set()
+    except OSError as error:
+        log.warning("cannot read the stopped households: %s", error)
+        return set()
+
+
+def _prefixes(match: Match | None) -> str:
+    """The source and the destination that all of a household's streams match."""
+    return f"from {match.source or 'anywhere'} to {match.destination}" if match else ""
 
 
 def _ended_s(session: SessionStatus) -> float:

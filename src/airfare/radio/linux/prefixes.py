@@ -8,12 +8,12 @@ memory can.
 import asyncio
 import contextlib
 import logging
-import os
 from collections.abc import Iterable
 from ipaddress import ip_network
 from pathlib import Path
 
 from airfare.model.households import Households
+from airfare.radio.linux.files import save_lines
 from airfare.radio.linux.kernel import Address, Network
 
 log = logging.getLogger(__name__)
@@ -74,21 +74,7 @@ class MeshPrefixes:
         if self._path and self._unsaved.is_set():
             self._unsaved.clear()
             try:
-                await asyncio.to_thread(_write, self._path, list(self._learned))
+                await asyncio.to_thread(save_lines, self._path, list(self._learned))
             except OSError as error:
                 log.debug("cannot save the mesh's prefixes: %s", error)
                 self._unsaved.set()
-
-
-def _write(path: Path, prefixes: Iterable[Network]) -> None:
-    draft = path.with_name(f"{path.name}.new")
-    with draft.open("w") as file:
-        file.writelines(f"{prefix}\n" for prefix in prefixes)
-        file.flush()
-        os.fsync(file.fileno())
-    draft.replace(path)
-    folder = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(folder)  # A power cut could otherwise undo the renaming.
-    finally:
-        os.close(folder)
