@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from airfare.radio.discovery import Discovery, Self
 from airfare.radio.frames import FrameKind
+from airfare.radio.linux.address_book import AddressBook
 from airfare.radio.linux.datapath.receivers import Received
 from airfare.radio.linux.fences import Fences
 from airfare.radio.linux.interface import Interface, PlainRouter
@@ -23,6 +24,7 @@ MACS = {name: address.packed[-6:] for name, address in ADDRESSES.items()}
 def sector(folder, figures, *in_reach):
     (path := folder / "mbps").write_text(figures)
     ours = Interface("gw", InterfaceSettings("eth0", channel=36, capacity_file=path, learn=False), KEYS, True)
+    ours.address_book = AddressBook(folder / "relays")
     ours.note_device(Device(1, True, True, 1500, MACS["gw"], (ADDRESSES["gw"],)))
     others = {name: Discovery(name, KEYS) for name in in_reach}
     for now in range(NOW):
@@ -98,9 +100,36 @@ def test_a_tail_through_a_stopped_relays_router_has_that_relays_figure_and_waits
     assert interface.first_hop("tail", is_shaped=False).kbps == 3000 and not interface.awaits_figure("tail")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its memory says which router had that name")
 def test_a_tail_has_the_figure_of_a_relay_that_stopped_before_this_one_started(tmp_path):
+    asyncio.run(sector(tmp_path, "farm 3", "farm").address_book.save())
     interface = sector(tmp_path, "farm 3")
     interface.note_plain_routers({"tail": PlainRouter("via farm", KernelRoute(1, ADDRESSES["farm"]))})
     asyncio.run(interface.measure(100))
     assert interface.first_hop("tail", is_shaped=False).kbps == 3000
+
+
+@pytest.mark.parametrize("saved", [b"", b"\x81\xc4\x01a\xa1\xff", bytes(40)])
+def test_a_router_with_no_figure_counts_as_slow_for_apps_and_slows_no_gate(tmp_path, saved):
+    (tmp_path / "relays").write_bytes(saved)
+    interface = sector(tmp_path, "farm 30")
+    interface.note_plain_routers({"tail": PlainRouter("via hill", KernelRoute(1, ADDRESSES["hill"]))})
+    asyncio.run(interface.measure(100))
+    assert interface.first_hop("tail", is_shaped=False).kbps == 5000
+    assert interface.first_hop("tail", is_shaped=False, has_only_households=True).kbps > 1e6
+    assert interface.unlisted_routers() == {"via hill"}
+
+
+def test_a_stopped_relays_own_address_is_reached_through_its_router(tmp_path):
+    interface, on_link = sector(tmp_path, "farm 3", "farm"), KernelRoute(1, None)
+    interface.look_around(100, {})
+    assert interface.first_way(on_link, ADDRESSES["farm"]).gateway == ADDRESSES["farm"]
+    assert interface.first_way(on_link, ADDRESSES["hill"]) == on_link
+
+
+def test_a_slow_router_whose_relay_has_stopped_is_fenced_by_its_own_figure(tmp_path):
+    running = sector(tmp_path, figures := "farm 10\nhill 5\nfast 40", "farm", "hill")
+    asyncio.run(running.address_book.save())
+    interface = sector(tmp_path, figures, "farm")
+    interface.mesh_ways = {KernelRoute(1, ADDRESSES[name]) for name in ("farm", "hill")}
+    before, after = (fence_beside_a_base_layer(each, {"hill": 20_000}) for each in (running, interface))
+    assert 0.9 * before < after <= 5000

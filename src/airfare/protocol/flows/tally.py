@@ -17,6 +17,7 @@ class LinkSums(NamedTuple):
     seats_bps: int = 0  # the base layers of all but starts
     applying_bps: int = 0  # those of starts
     fragile: int = 0  # the number that do not borrow
+    wanted_bps: int = 0  # with one more layer for each, where its cap allows that
 
 
 NOTHING = LinkSums()
@@ -68,4 +69,5 @@ def _sums_of(flow: Flow) -> LinkSums:
     terms = flow.terms
     base_bps, is_start = round(1000 * terms.rates[0]), flow.wish.standing is Standing.APPLYING
     sent_bps = round(1000 * terms.kbps(flow.layers))
-    return LinkSums(sent_bps, 0 if is_start else base_bps, base_bps if is_start else 0, not terms.borrows)
+    wanted_bps = round(1000 * terms.kbps(min(flow.layers + 1, flow.wish.top)))
+    return LinkSums(sent_bps, 0 if is_start else base_bps, base_bps if is_start else 0, not terms.borrows, wanted_bps)

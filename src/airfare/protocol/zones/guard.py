@@ -193,13 +193,15 @@ class Guard:
         sent, capacity, news = self._sent_kbps(), self._kbps or math.inf, self._news()
         sums = self._transit.tally.sums(self.peer, self._channel)
         seats, applying = sums.seats_bps / 1000, sums.applying_bps / 1000
+        load = max([sent / capacity, *[each.load for each in news]])
         return LinkUse(
             reserved_kbps=sent,
             base_kbps=seats,
-            load=max([sent / capacity, *[each.load for each in news]]),
+            load=load,
             base_load=max([seats / capacity, *[each.base_load for each in news]]),
             applying_load=max([applying / capacity, *[each.applying_load for each in news]]),
             lent=not sums.fragile,
+            wanted_load=load * sums.wanted_bps / sums.sent_bps if sent and any(each.price for each in news) else 0,
         )
 
     def _tell_receiver(self, capacity: Capacity) -> None:

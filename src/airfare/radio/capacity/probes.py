@@ -7,15 +7,18 @@ probe met an empty queue, so any other's excess over it is its wait.
 
 import math
 from collections import deque
+from collections.abc import Callable
 
 from msgspec import Struct
 
 from airfare.radio.capacity.health import LONG_S
+from airfare.radio.capacity.padded import PADDED_KBIT, PADDING_BYTES, TRAIN_LENGTH, Trains, Witnesses
 from airfare.radio.capacity.readings import Reading
 
 PROBE_S = 0.19  # between probes on a link that carries video
 PURPOSE_OF_PROBE, PURPOSE_OF_RECEIPT = b"airfare probe", b"airfare receipt"
-LISTED = 3  # probes in each receipt, so that a lost receipt is not taken for a lost probe
+LISTED = TRAIN_LENGTH + 2  # probes in each receipt, so that a lost receipt is not taken for a lost probe
+WITNESSES_KBPS = PADDED_KBIT / PROBE_S
 OVERDUE_S = 0.3  # a probe that has gone unanswered this long is taken to be waiting still
 GIVE_UP_S = 2.0
 QUICKEST_OF = 300  # probes, which is a minute: in that time, clocks drift apart by a few milliseconds at most
@@ -24,6 +27,7 @@ CLOCK_STEP_S = 10.0  # no queue is this long, so the neighbour's clock has start
 
 class CapacityProbe(Struct, frozen=True, array_like=True):
     nonce: int
+    padding: bytes = b""
 
 
 class Receipt(Struct, frozen=True, array_like=True):
@@ -42,11 +46,25 @@ class Prober:
         self._delay_s = 0.0
         self._delivered = self._lost = 0
         self._arrivals: deque[tuple[int, int]] = deque(maxlen=LISTED)
+        self._witnesses, self._trains = Witnesses(), Trains()
+        self._fell_silent = False  # since the last train. A deep fade can fill a queue that fast.
 
     def probe(self, now: float, nonce: int) -> CapacityProbe:
         self.due = now + PROBE_S
         self._out[nonce] = now
         return CapacityProbe(nonce)
+
+    def padded(self, now: float, new_nonce: Callable[[], int], *, wants_a_train: bool) -> list[CapacityProbe]:
+        """Returns those that should follow the small probe which has just been sent."""
+        nonces = []
+        if self._fell_silent or (wants_a_train and now >= self._trains.due):
+            nonces = [new_nonce() for _ in range(TRAIN_LENGTH)]
+            self._trains.send(now, nonces)
+            self._fell_silent = False
+        elif self._witnesses.are_needed and len(self._witnesses.out) < GIVE_UP_S / PROBE_S:
+            nonces = [new_nonce()]
+            self._witnesses.out[nonces[0]] = now
+        return [CapacityProbe(nonce, bytes(PADDING_BYTES)) for nonce in nonces]
 
     def answer(self, now: float, probe: CapacityProbe) -> Receipt:
         self._arrivals.append((probe.nonce, round(now * 1000)))
@@ -55,10 +73,14 @@ class Prober:
     def take(self, receipt: Receipt) -> None:
         """A queue keeps its order, so a probe that a later one has overtaken is lost."""
         for nonce, arrived_ms in receipt.arrivals:
+            self._witnesses.note_arrival(nonce)
+            self._trains.note_arrival(nonce, arrived_ms)
             if (sent_at := self._out.pop(nonce, None)) is not None:
                 lost = self._lost
                 self._give_up(sent_before=sent_at)
                 self._time(arrived_ms / 1000 - sent_at)
+                self._lost += self._witnesses.overtaken_by(sent_at, self._delay_s)
+                self._trains.overtaken_by(sent_at)
                 self.has_met_a_queue |= self._lost > lost or self._delay_s > LONG_S
 
     def read(self, now: float) -> Reading:
@@ -68,13 +90,22 @@ class Prober:
         if not was_overdue:
             self.has_met_a_queue = self._delay_s > LONG_S
         delay_s = max(self._delay_s, waited_s) if self.is_overdue else self._delay_s
-        reading = Reading(delay_s, self._delivered, self._lost)
+        reading = Reading(
+            delay_s,
+            self._delivered,
+            self._lost,
+            presumed_s=delay_s - self._delay_s,
+            most_kbps=self._trains.most_kbps - WITNESSES_KBPS,
+            proven_kbps=self._trains.proven_kbps(now) - WITNESSES_KBPS,
+        )
         self._delivered = self._lost = 0
         return reading
 
     def rest(self) -> None:
         """While the link is idle or down. What becomes of the probes that are out says nothing of its next load."""
+        self._fell_silent |= self.is_overdue
         self._out, self._delivered, self._lost, self.is_overdue = {}, 0, 0, False
+        self._witnesses.out.clear()
 
     def _give_up(self, sent_before: float) -> None:
         still_out = {nonce: sent_at for nonce, sent_at in self._out.items() if sent_at >= sent_before}

@@ -17,6 +17,13 @@ class Reading(Struct, frozen=True):
     lost: int
     bitrate_kbps: int = 0  # 0 if it is not known
     backlog: int = 0  # the packets that are waiting now; 0 if that is not known
+    presumed_s: float = 0  # the part of the delay that only an unanswered probe suggests
+    most_kbps: float = math.inf  # that it can carry, by either of the last two trains of probes
+    proven_kbps: float = math.inf  # the same by both, while the last is recent
+
+    @property
+    def seen_delay_s(self) -> float:
+        return self.delay_s - self.presumed_s
 
 
 class Counters(Struct, frozen=True):

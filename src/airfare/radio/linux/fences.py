@@ -63,7 +63,8 @@ class Fences:
         while await self._has_mixes.wait():
             for interface, mix in list(self._mixes.items()):
                 mix.tiers = tiers_of(_links_of(interface))
-                tiers = {mac: tier for name, mac in interface.macs.items() if mac and (tier := mix.tiers.get(name))}
+                macs = interface.absent_macs | interface.macs
+                tiers = {mac: tier for name, mac in macs.items() if mac and (tier := mix.tiers.get(name))}
                 received, before = await sent_kbps(interface.settings.name, tiers), mix.slower_kbps
                 mix.kbps, mix.slower_kbps = (_by_neighbour(interface, by_mac) for by_mac in received)
                 mix.growth = {name: max(kbps - before.get(name, 0), 0) for name, kbps in mix.slower_kbps.items()}
@@ -155,13 +156,16 @@ class Fences:
 
 
 def _links_of(interface: Interface) -> Mapping[str, float]:
-    """A router whose relay has stopped has no name, so it is taken to have the fastest figure in the capacity file."""
+    """A router whose relay has never been heard has no name, so it is taken to have the capacity file's best figure."""
     links, pace_kbps = interface.radio_kbps, interface.pace_kbps() or 0
+    if links and interface.absent_kbps:
+        links = interface.absent_kbps | links
     is_faster = links and not interface.settings.mbps and pace_kbps > interface.fastest_kbps()
     return links | {OTHER_ROUTERS: pace_kbps} if is_faster else links
 
 
 def _by_neighbour(interface: Interface, by_mac: Mapping[bytes, float]) -> dict[str, float]:
-    named = {name: kbps for name, mac in interface.macs.items() if (kbps := by_mac.get(mac))}
-    measured = {mac for name, mac in interface.macs.items() if name in interface.radio_kbps}
+    macs = interface.absent_macs | interface.macs
+    named = {name: kbps for name, mac in macs.items() if (kbps := by_mac.get(mac))}
+    measured = {mac for name, mac in macs.items() if name in interface.radio_kbps or name in interface.absent_kbps}
     return named | {OTHER_ROUTERS: sum(by_mac[mac] for mac in by_mac.keys() - measured)} if by_mac else {}

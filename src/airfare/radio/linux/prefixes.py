@@ -5,31 +5,25 @@ address on the internet does. A private address gives that away. For a public on
 memory can.
 """
 
-import asyncio
 import contextlib
-import logging
 from collections.abc import Iterable
 from ipaddress import ip_network
 from pathlib import Path
 
 from airfare.model.households import Households
-from airfare.radio.linux.files import save_lines
 from airfare.radio.linux.kernel import Address, Network
-
-log = logging.getLogger(__name__)
+from airfare.radio.linux.saving import SavedFile
 
 MAX_PREFIXES = 16_384  # beyond this, those that have been without a route for longest are forgotten
-SAVE_S = 0.5  # the least time between writes
 
 
-class MeshPrefixes:
+class MeshPrefixes(SavedFile):
     def __init__(self, path: Path | None = None, configured: Iterable[str] = ()) -> None:
         """They are saved at `path`, since a household may stay cut off while its gateway restarts."""
-        self._path = path
+        super().__init__(path)
         self.configure(configured, Households())
         self._learned: dict[Network, None] = {}  # the most lately routed last
         self._lengths: set[tuple[int, int]] = set()  # with their IP versions
-        self._unsaved = asyncio.Event()
         with contextlib.suppress(OSError):
             for line in path.read_text(errors="replace").split() if path else ():
                 with contextlib.suppress(ValueError):
@@ -55,7 +49,7 @@ class MeshPrefixes:
 
     def learn(self, prefixes: Iterable[Network]) -> None:
         for prefix in prefixes:
-            if self._path and prefix not in self._learned:
+            if prefix not in self._learned:
                 self._unsaved.set()
             self._learned.pop(prefix, None)
             self._learned[prefix] = None
@@ -63,18 +57,5 @@ class MeshPrefixes:
         for prefix in list(self._learned)[:-MAX_PREFIXES] if len(self._learned) > MAX_PREFIXES else ():
             del self._learned[prefix]
 
-    async def keep_saved(self) -> None:
-        while True:
-            await self._unsaved.wait()
-            await self.save()
-            await asyncio.sleep(SAVE_S)
-
-    async def save(self) -> None:
-        """If any are new. After a failure, the next call tries again."""
-        if self._path and self._unsaved.is_set():
-            self._unsaved.clear()
-            try:
-                await asyncio.to_thread(save_lines, self._path, list(self._learned))
-            except OSError as error:
-                log.debug("cannot save the mesh's prefixes: %s", error)
-                self._unsaved.set()
+    def _lines(self) -> Iterable[object]:
+        return self.learned

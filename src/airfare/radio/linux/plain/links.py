@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from airfare.model.status import RadioStatus
 from airfare.model.stream import DeadEnd
 from airfare.protocol.ports import Crossing, Link, LinkUse
+from airfare.radio.capacity.autorate import IDLE
 from airfare.radio.linux.datapath.channel import Channel
 from airfare.radio.linux.forwarding import parse_address
 from airfare.radio.linux.interface import Inlet, Interface, PlainRouter
@@ -67,8 +68,9 @@ class PlainLinks:
         shapes: bool,
     ) -> None:
         """`on_news` is called when a route may have come to lead elsewhere."""
-        self.crossings: Sequence[Crossing] = ()  # The radio keeps these two up to date.
+        self.crossings: Sequence[Crossing] = ()  # The radio keeps these three up to date.
         self.uses: Mapping[str, LinkUse] = {}
+        self.households_only: Collection[str] = ()  # the links whose streams are all a gate's
         self._gaps, self._pinger, self._interceptor = gaps, Pinger(), Interceptor()
         self._exits: dict[str, Interface] = {}  # of the links in the last survey
         self._measured: set[str] = set()  # those of them whose first hops had their figures, if they have any
@@ -120,7 +122,8 @@ class PlainLinks:
         before, target.link = target.link, self._link_to(now, target, to)
         if target.link:
             link = self._link(target.link)
-            link.way, link.asked_at, link.is_tail = way, now, target.link != self._far_relay(target)
+            link.way = way if target.link in self._stated else self._first_way(way, to)
+            link.asked_at, link.is_tail = now, target.link != self._far_relay(target)
             if target.link != before:
                 link.welcome(str(to))
             if target.link in self._measured and not link.is_stale:
@@ -141,7 +144,8 @@ class PlainLinks:
             interface.far_relays = {name: relay.says for name, (relay, its) in far.items() if its is interface}
         links, self._measured = {}, {name for name, each in self._exits.items() if not each.awaits_figure(name)}
         for name, interface in self._exits.items():
-            link = interface.first_hop(name, is_shaped=self._shapes)
+            has_only_households = name in self.households_only and self.uses.get(name, IDLE).lent
+            link = interface.first_hop(name, is_shaped=self._shapes, has_only_households=has_only_households)
             if name not in far and (router := self._scout.routers.get(ways[name])) and router.is_silent(now):
                 link = replace(link, kbps=0)
             if plain := self._links.get(name):
@@ -281,7 +285,11 @@ class PlainLinks:
         is_open = _is_open(now, self._scout.routers.get(target.way, target))
         if not (is_open and (has_waited or target.way in self._tailed_ways)):
             return None
-        return stated or self._router_name(target.way)
+        return stated or self._router_name(self._first_way(target.way, to))
+
+    def _first_way(self, way: KernelRoute, to: Address) -> KernelRoute:
+        interface = self._interface(way)
+        return interface.first_way(way, to) if interface else way
 
     def _has_a_stated_figure(self, to: Address) -> bool:
         stated = self._stated_link_to(to)
