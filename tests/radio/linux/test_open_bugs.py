@@ -4,11 +4,9 @@ import contextlib
 
 import pytest
 
-from airfare.protocol.ports import LinkUse
-from airfare.radio.capacity.estimator import LENT_CUTS, Estimator
+from airfare.radio.capacity.estimator import LENT_CUTS
 from airfare.radio.capacity.health import Strain
 from airfare.radio.capacity.pressure import Pressure
-from airfare.radio.capacity.readings import Reading
 from airfare.radio.linux.datapath.detour import lease_of
 from airfare.radio.linux.datapath.htb import ByteFifo
 from airfare.radio.linux.shaping.classes import OPEN, PLANS, STREAMS, Classes, Shaper, class_id
@@ -98,13 +96,3 @@ def test_other_traffic_gives_up_no_more_than_a_borrower_when_the_air_queues():
     throttle.note(Pressure.CONGESTED, 20_000)
     throttle.step(0, 10_000)
     assert throttle.kbps >= LENT_CUTS[Strain.CONGESTED] * 10_000
-
-
-@open_bug("no link is learned as under 5% of its figure")
-def test_a_link_that_keeps_losing_a_base_layers_packets_comes_to_have_no_room_for_it():
-    estimator = Estimator(0, 20_000)
-    for tick in range(1, 600):
-        load = 500 / estimator.kbps
-        use = LinkUse(reserved_kbps=500, base_kbps=500, load=load, base_load=load)
-        estimator.update(tick / 10, Reading(delay_s=0.5, delivered=3, lost=2), use, Strain.SLACK)
-    assert estimator.kbps < 500

@@ -1,0 +1,14 @@
+# A lone stream stayed at a low layer after a fade
+
+**Found by** a tester of the gate's fixes. 300 s after a fade to 0.3 Mbps had ended, the viewer had 1,000 kbps of 4,000.
+
+**Cause.** A capacity rose only in a group that was 88% full. Layers double, so a lone stream can fill half of a link and have no room for more.
+
+**Fix.** The guard tells the radio what the load would be with one more layer for each stream that its cap allows one, while the group has a price. A link under its first share climbs while that load does not fit, and so stops once it does.
+Trains of probes keep it from climbing into a fade that goes on. Where they cannot tell, a failed try makes the next wait for up to a minute.
+
+**Result.** The top layer is back 11 to 30 s after fades to between 0.3 and 1.5 Mbps.
+
+**Cost.** On a weak link that trains cannot time, each try overloads it for 2 to 5 s, and can cost a few base packets.
+
+**Test.** `test_a_lone_stream_has_its_top_layer_30_s_after_a_fade` and the next two, in `tests/radio/capacity/test_bridged_fades.py`.

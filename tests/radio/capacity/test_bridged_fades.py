@@ -1,0 +1,66 @@
+"""Fades behind a radio that shows no counters."""
+
+import pytest
+
+from tests.radio.capacity.bridge import Bridge
+
+
+def faded(true_kbps, seconds=25, **settings):
+    bridge = Bridge(**settings)
+    bridge.true_kbps = true_kbps
+    bridge.run(seconds)
+    return bridge
+
+
+@pytest.mark.parametrize("claimed_kbps", [20_000, 100_000])
+@pytest.mark.parametrize("queue_bytes", [8000, 15_000, 60_000])
+def test_a_fade_is_learned_whatever_the_queue_and_then_costs_no_packet(queue_bytes, claimed_kbps):
+    bridge = faded(1500, queue_bytes=queue_bytes, claimed_kbps=claimed_kbps)
+    assert (bridge.run(150), bridge.kbps) == (0, 1000)
+    assert bridge.capacity_kbps < 1700
+
+
+@pytest.mark.parametrize("queue_bytes", [15_000, 60_000, 600_000])
+def test_a_fade_under_the_base_layer_preempts_the_stream_until_it_ends(queue_bytes):
+    bridge = faded(400, 40, queue_bytes=queue_bytes)
+    assert not any(bridge.run(1) or bridge.kbps for _ in range(150))
+    bridge.true_kbps = 20_000
+    bridge.run(12)
+    assert bridge.kbps
+
+
+@pytest.mark.parametrize("true_kbps", [300, 700, 1500, 3000])
+def test_a_lone_stream_has_its_top_layer_30_s_after_a_fade(true_kbps):
+    bridge = faded(true_kbps, 70)
+    bridge.true_kbps = 20_000
+    bridge.run(30)
+    assert bridge.kbps == 4000
+
+
+def test_a_capacity_does_not_climb_for_a_stream_that_is_capped():
+    bridge = faded(1500, burst_bytes=30_000)
+    bridge.top_kbps = 1000
+    bridge.run(300)
+    assert bridge.capacity_kbps < 3000
+
+
+def test_a_next_layer_is_seldom_tried_if_a_shapers_burst_hides_the_fade_from_trains():
+    bridge = faded(1500, 60, burst_bytes=30_000)
+    assert sum(bridge.run(1) > 0 for _ in range(300)) < 30
+
+
+def test_loss_with_no_queue_does_not_preempt_a_lone_stream():
+    bridge = Bridge()
+    bridge.noise = 0.2
+    assert all(bridge.run(1) == 0 and bridge.kbps for _ in range(200))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only video can show that such a fade goes on")
+def test_a_preempted_stream_is_not_tried_again_if_a_shapers_burst_hides_the_fade_from_trains():
+    assert faded(400, 60, burst_bytes=30_000).run(150) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stream stalls before a receipt has shown the queue")
+def test_a_fade_to_100_kbps_behind_a_long_queue_preempts_the_stream():
+    bridge = faded(100, 60, queue_bytes=60_000)
+    assert not any(bridge.run(0.5) or bridge.kbps for _ in range(200))
