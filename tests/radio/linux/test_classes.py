@@ -1,5 +1,6 @@
 """The tree of classes, against a model of one queue."""
 
+import asyncio
 from collections import Counter
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from airfare.model.stream import Borrowing, Grant, Packets, State, Stream
 from airfare.protocol.ports import Crossing
 from airfare.radio.linux.datapath.htb import Counts
+from airfare.radio.linux.saved_macs import SavedMacs
 from airfare.radio.linux.shaping.carried import CarriedStreams
 from airfare.radio.linux.shaping.classes import (
     CATCH_UP_CHECKS,
@@ -253,23 +255,25 @@ def test_an_ipv6_senders_own_address_has_its_grant_from_any_mac_address(mac, sou
     assert [str(flow.source) for flow, rule in limits.plan().rules.items() if rule.number and not flow.mac] == [source]
 
 
-FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its memory says who had the address")
-
-
-@pytest.mark.parametrize("holders", [(b"camera", b"others"), pytest.param((b"others",), marks=FORGOTTEN)])
-def test_whoever_gets_a_senders_old_address_does_not_get_its_grant(holders):
-    limits, old, new = Limits(), "10.64.1.2", "10.64.1.3"
+@pytest.mark.parametrize("restarts", [0, 1, 2])
+def test_whoever_gets_a_senders_old_address_does_not_get_its_grant(restarts, tmp_path):
+    limits, old, new, path = Limits(), "10.64.1.2", "10.64.1.3", tmp_path / "macs"
     news = Stream("news", "10.0.0.2", ((500, 50.0),), 0, port=5004, asked_from=old, repeated_from=(new,))
-    limits.grant(news, Grant("news", (1, 1), State.ACTIVE, 500))
-    for holder in *holders, b"camera":
+    limits.grant(news, grant := Grant("news", (1, 1), State.ACTIVE, 500))
+    for holder in b"camera", b"others", b"others", b"camera":
+        for _ in range(restarts):
+            asyncio.run(SavedMacs(path).save(limits.first_macs()))
+            (limits := Limits(SavedMacs(path).macs)).grant(news, grant)
         limits.note_entrances({old: "lan", new: "lan"}, {old: holder, new: b"camera"})
         granted = {str(flow.source[0]) for flow, rule in limits.plan().rules.items() if rule.number}
         assert granted == ({old, new} if holder == b"camera" else {new})
 
 
-def test_a_senders_latest_address_keeps_its_grant_under_a_new_mac_address():
+@pytest.mark.parametrize("is_back", [False, True])
+def test_a_senders_latest_address_keeps_its_grant_under_a_new_mac_address(is_back):
     limits, old, new = Limits(), "10.64.1.2", "10.64.1.3"
-    news = Stream("news", "10.0.0.2", ((500, 50.0),), 0, port=5004, asked_from=old, repeated_from=(new,))
+    first, *later = (new, old, new) if is_back else (old, new)
+    news = Stream("news", "10.0.0.2", ((500, 50.0),), 0, port=5004, asked_from=first, repeated_from=tuple(later))
     limits.grant(news, Grant("news", (1, 1), State.ACTIVE, 500))
     for holder in b"camera", b"spare.":
         limits.note_entrances({old: "lan", new: "lan"}, {old: b"camera", new: holder})

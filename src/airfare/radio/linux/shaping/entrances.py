@@ -21,10 +21,13 @@ THIS_MACHINE = ""
 
 
 def senders_of(stream: Stream) -> tuple[str, ...]:
-    """Their addresses. A stream that was saved by 1.0.0 has none, and its packets may come from anywhere."""
+    """Their addresses, with the latest last. A stream that 1.0.0 saved has none, and may be sent from anywhere."""
     if stream.source is not UNSET:
         return (stream.source,)
-    return () if stream.asked_from is UNSET else (stream.asked_from, *(stream.repeated_from or ()))
+    if stream.asked_from is UNSET:
+        return ()
+    repeated = stream.repeated_from or ()
+    return repeated if stream.asked_from in repeated else (stream.asked_from, *repeated)
 
 
 def source_of(stream: Stream, address: str) -> Network | None:
