@@ -25,7 +25,17 @@ def wall(namespace, hook, rule, kind="filter"):
     namespace.feed("nft -f -", [f"table inet wall {{ chain c {{ type {kind} hook {hook}; {rule}; }}; }}"])
 
 
-@pytest.mark.parametrize(("relay", "hook"), [("a", "forward"), ("b", "forward"), ("b", "postrouting"), ("c", "input")])
+@pytest.mark.parametrize(
+    ("relay", "hook"),
+    [
+        ("a", "prerouting"),
+        ("a", "forward"),
+        ("b", "prerouting"),
+        ("b", "forward"),
+        ("b", "postrouting"),
+        ("c", "input"),
+    ],
+)
 def test_a_stream_stalls_for_as_long_as_a_firewall_on_its_path_drops_its_packets(roofs, relay, hook):
     roofs.wire("a", "b"), roofs.wire("b", "c"), roofs.route("abc")
     camera, address = roofs.household("a", "10.64.1.0/24")
@@ -58,8 +68,12 @@ def test_a_stream_stalls_for_as_long_as_a_firewall_on_its_path_drops_its_packets
         ("output priority 0", "udp dport 5001 drop", "filter", False),
         ("output priority 0", "udp dport 5000 numgen inc mod 5 != 4 drop", "filter", False),
         ("output priority -100", "udp dport 5000 dnat to :5002", "nat", False),
+        ("output priority raw", "udp dport 5000 drop", "filter", True),
+        ("output priority raw", "udp dport 5000 numgen inc mod 5 != 4 drop", "filter", False),
+        ("output priority raw", "udp dport 5000 udp dport set 5002", "filter", False),
+        ("output priority raw", "udp dport 5000 udp sport set 80", "filter", False),
     ],
-    ids=["all", "another's", "most", "translated"],
+    ids=["all", "another's", "most", "translated", "all early", "most early", "rewritten", "source rewritten"],
 )
 def test_a_stream_counts_as_dropped_only_if_none_of_its_own_packets_passes(bench, to, hook, rule, kind, is_dropped):
     async def story(enforcer):

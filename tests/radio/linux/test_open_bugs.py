@@ -1,7 +1,5 @@
 """The routers' open bugs that have no place beside a passing test. See docs/known-issues.md."""
 
-import contextlib
-
 import pytest
 
 from airfare.radio.capacity.estimator import LENT_CUTS
@@ -14,8 +12,7 @@ from airfare.radio.linux.shaping.lending import Loans
 from airfare.radio.linux.shaping.throttle import Throttle
 from tests.gate.test_firewall import send_ten
 from tests.radio.linux.roofs import at_the_top
-from tests.radio.linux.test_drops import wall
-from tests.radio.linux.test_enforcer import applied, bench, matched, session
+from tests.radio.linux.test_enforcer import applied, bench, matched
 
 __all__ = ["bench"]
 
@@ -51,22 +48,6 @@ def test_a_listed_household_with_a_weight_under_1_sends_no_more_than_its_turn():
     classes.set_plan(PLANS.start, 50_000, 0.25)
     light = classes.tree[PLANS.start]
     assert isinstance(light.leaf, ByteFifo) and light.leaf.splits_above_bytes < 2 * light.quantum
-
-
-@pytest.mark.realtime
-@open_bug("destination NAT may change a packet's address after that, so its note would never be taken away")
-def test_a_drop_before_destination_nat_is_noticed(bench):
-    async def story(enforcer):
-        enforcer.resume([session(4000)])
-        await applied(enforcer)
-        for traffic in [bench.traffic()] * 10:
-            with contextlib.suppress(PermissionError):
-                traffic.send(0)
-        await enforcer.drops.read()
-        assert enforcer.drops
-
-    wall(bench.here, "output priority raw", "udp dport 5000 drop")
-    bench.run(story)
 
 
 @pytest.mark.realtime

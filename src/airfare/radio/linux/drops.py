@@ -3,12 +3,16 @@
 A chain before the firewall notes a stream's packet in a set, and a chain after it takes the note away. So a note that
 lasts means that none has passed since, whatever the rule. The stream then has no route here, and stalls.
 
+NAT may change a packet's destination in the chains that run earlier. So there a packet is noted only if none from its
+source address and port has lately come out of them.
+
 A stalled sender may send nothing that could pass. So a note also ends when nftables' rules change, or after a while.
 """
 
 import logging
 import socket
 import time
+from collections.abc import Sequence
 from ipaddress import ip_address
 from itertools import product
 from typing import NamedTuple
@@ -20,6 +24,7 @@ from airfare.radio.linux.datapath.ruleset import MESH, Chain, NamedSet, Ruleset
 from airfare.radio.linux.datapath.table import Table
 from airfare.radio.linux.forwarding import parse_address
 from airfare.radio.linux.kernel import Address, Kernel
+from airfare.radio.linux.shaping.border import TRUSTED, arriving_by
 from airfare.radio.linux.shaping.entrances import way_to
 from airfare.radio.linux.shaping.lanes import fleeting_set
 from airfare.radio.linux.shaping.rules import HEADERS
@@ -33,6 +38,7 @@ EARLY_RETRIES_S = 6, 13, 20  # after a stream is first dropped, since many block
 LEAST_PACKETS = 3  # in a note
 MAX_NOTES = 1024  # in each set, to bound the work of a reading
 BEFORE, AFTER = -99, 90  # The chains' priorities. No NAT runs between them, so both see the same addresses and ports.
+FIRST, LAST = -399, 10_000  # around the early chains. Fragments have been put together by then.
 
 _SIDES = "sport", "dport"
 _KINDS = *_SIDES, "entering"  # of sets
@@ -75,6 +81,30 @@ def watching_rules() -> Ruleset:
         "before_output": Chain([f"oifname {MESH} goto noting_drops"], f"output priority {BEFORE}"),
         "passed": Chain(leaving),
         **{f"after_{hook}": Chain(["goto passed"], f"{hook} priority {AFTER}") for hook in ("input", "postrouting")},
+    }
+    ruleset = Ruleset(chains, sets)
+    passing = [*arriving_by(TRUSTED, "goto noting_drops"), f"iifname {MESH} accept", *entering]  # `border` comes later.
+    for hook in "prerouting", "forward":
+        ruleset |= _early_rules(hook, marks, passing)
+    for hook in "input", "output":
+        ruleset |= _early_rules(hook, marks, chains[f"before_{hook}"].rules)
+    return ruleset
+
+
+def _early_rules(hook: str, marks: str, noting: Sequence[str]) -> Ruleset:
+    """A source stays in `left` for longer than in `came`, so its first packet after a rest is not noted either."""
+    sets, coming, leaving = dict[str, NamedSet](), [], []
+    for version, header in HEADERS.items():
+        source, came, left = f"{header} saddr . th sport", f"came_{hook}{version}", f"left_{hook}{version}"
+        fields = f"type ipv{version}_addr . inet_service"
+        sets |= {came: fleeting_set(fields, PASSED_MS), left: fleeting_set(fields, PASSED_MS + 100)}
+        coming.append(f"{header} dscp {marks} {source} @{came} {source} != @{left} jump noting_{hook}")
+        coming.append(f"{header} dscp {marks} update @{came} {{ {source} }}")
+        leaving.append(f"{source} @{came} update @{left} {{ {source} }}")
+    chains = {
+        f"noting_{hook}": Chain(noting),
+        f"first_{hook}": Chain(coming, f"{hook} priority {FIRST}"),
+        f"left_{hook}": Chain(leaving, f"{hook} priority {LAST if hook == 'prerouting' else BEFORE}"),
     }
     return Ruleset(chains, sets)
 

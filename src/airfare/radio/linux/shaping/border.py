@@ -27,6 +27,7 @@ from airfare.radio.linux.shaping.rules import HEADERS, HOOK_PRIORITY, either_hea
 
 RATE_STEP = 1.1  # limits are rounded up to these steps, so that few changes of layer rewrite the table
 MAX_KBPS = 10_000_000  # reservations follow what other relays say, so they are kept to what `nft` accepts
+TRUSTED = "trusted"  # names the inlets of the neighbours that shape
 
 
 class Border:
@@ -76,7 +77,7 @@ def _checking(inlets: Sequence[Inlet], crossings: Sequence[Crossing]) -> Ruleset
     passing = [
         f"iifname != {MESH} accept",
         f"oifname != {MESH} accept",
-        *_arrivals(ruleset, "trusted", [each for each in inlets if each.is_trusted], "accept"),
+        *_arrivals(ruleset, TRUSTED, [each for each in inlets if each.is_trusted], "accept"),
         "jump allowed",
         *either_header("IP dscp != 0 IP dscp set 0"),
     ]
@@ -91,6 +92,10 @@ def _arrivals(ruleset: Ruleset, name: str, inlets: Sequence[Inlet], verdict: str
     senders = (f"{interface} . {mac.hex(':')}" for interface, mac in named if mac)
     ruleset.sets[f"{name}_macs"] = NamedSet.of("ifname . ether_addr", senders)
     ruleset.sets[f"{name}_tunnels"] = NamedSet.of("ifname", (interface for interface, mac in named if not mac))
+    return arriving_by(name, verdict)
+
+
+def arriving_by(name: str, verdict: str) -> list[str]:
     return [f"iifname . ether saddr @{name}_macs {verdict}", f"iifname @{name}_tunnels {verdict}"]
 
 
