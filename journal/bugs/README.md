@@ -90,6 +90,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [The emulator answered 500 to a fault whose body came after its headers](a-late-body-failed-the-emulators-faults.md)
 - [Behind a proxy that leaves no sign, a late cap undid a confirmed one](a-late-cap-behind-an-unseen-proxy.md)
 - [Streams took 8 s to resume](a-late-hub-made-its-village-begin-again.md)
+- [A fall whose report came late still got a full grace](a-late-report-got-a-full-grace.md)
 - [A crash was reported late after bad air had ended](a-late-stall-after-bad-air.md)
 - [A stop that waited for replicas was forgotten early](a-late-stop-was-forgotten-early.md)
 - [A voter that booted a few seconds late was outvoted](a-late-voter-was-not-awaited.md)

@@ -149,11 +149,12 @@ class Guard:
                 guess_kbps=link.guess_kbps,
                 brake_kbps=link.brake_kbps,
                 ceiling_kbps=link.ceiling_kbps,
-                saved_price=0.0 if report and report.news and self.price is not None else saved_price,
+                saved_price=0 if report and report.news and self.price is not None else _shortened(saved_price),
                 owed_kbps=self.owed_kbps,
-                earlier_base_load=self._earlier_base_load if membership.zone.sought else 0.0,
+                earlier_base_load=self._earlier_base_load if membership.zone.sought else 0,
                 is_tail=self.peer.is_tail,
                 limit_kbps=link.limit_kbps,
+                tick=self._tick(report.reading if report else None),
             )
             if report and (reading.limit_kbps or math.inf) < (report.reading.limit_kbps or math.inf):
                 urgency = Urgency.URGENT
@@ -203,6 +204,11 @@ class Guard:
             lent=not sums.fragile,
             wanted_load=load * sums.wanted_bps / sums.sent_bps if sent and any(each.price for each in news) else 0,
         )
+
+    def _tick(self, last: Reading | None) -> int:
+        if last and self._kbps >= last.kbps:
+            return last.tick if self._kbps == last.kbps else 0
+        return 1 + int((self._clock.now - self._transit.peers.began_at) / SURVEY_S)
 
     def _tell_receiver(self, capacity: Capacity) -> None:
         feed, now = self.peer.lane(Topic.ZONES).feed, self._clock.now

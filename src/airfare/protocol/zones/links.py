@@ -102,10 +102,9 @@ class Links:
         """Returns the link that the reading is of, if that is in the table."""
         readings, receivers = self._readings[member], self._receivers[member]
         was, debts = receivers.pop(slot, 0), self._debts.pop((member, slot), ())
-        if was in readings and readings[was].slot == slot:
-            if reading and reading.kbps != readings[was].kbps:
-                self.faded_at = self._clock.now
-            del readings[was]
+        old = readings.pop(was) if was in readings and readings[was].slot == slot else None
+        if old and reading and reading.kbps != old.kbps:
+            self.faded_at = self._clock.now
         link = None
         if reading:
             receiver = receivers[slot] = cached_tag(reading.to)
@@ -113,7 +112,9 @@ class Links:
             if reading.owed_kbps:
                 names = member.card.name, reading.to
                 self._debts[member, slot] = [self.acquire(*each, is_owned=False) for each in (names, names[::-1])]
-            link = self._refresh_both_ways(member.tag, receiver)
+            is_dated = reading.tick and not (old and old.tick == reading.tick)
+            late_s = member.lateness_s(reading.tick * SURVEY_S, self._clock.now) if is_dated else 0
+            link = self._refresh_both_ways(member.tag, receiver, late_s)
         if debts:
             self._refresh_both_ways(member.tag, was)
         for debt in debts:
@@ -152,14 +153,14 @@ class Links:
         member = self._roll.members.get(relay)
         return self._readings[member].get(to) if member else None
 
-    def _refresh_both_ways(self, relay: int, other: int) -> BusyLink | None:
+    def _refresh_both_ways(self, relay: int, other: int, late_s: float = 0) -> BusyLink | None:
         if back := self._by_ends.get((other, relay)):
             self._refresh(back)
         if link := self._by_ends.get((relay, other)):
-            self._refresh(link)
+            self._refresh(link, late_s)
         return link
 
-    def _refresh(self, link: BusyLink) -> None:
+    def _refresh(self, link: BusyLink, late_s: float = 0) -> None:
         """A link's conflicts count as known once we know whom both its ends hear, or that one of them is silent.
 
         A receiver stands in for a guard only across a break. Its estimate keeps starts and raises off the link's
@@ -189,7 +190,7 @@ class Links:
         owed_forth = forth.owed_kbps[0] if forth and forth.owed_kbps else 0
         facts.owed_kbps = max(owed_forth, back.owed_kbps[1] if back and back.owed_kbps else 0)
         facts.is_owned = link.ends in self._once_owned  # Our permits may still be all that holds its rivals back.
-        self._allocator.set_link(facts, self._clock.now - facts.lag_s)
+        self._allocator.set_link(facts, self._clock.now - facts.lag_s - late_s)
         if link.beyond or (forth and forth.limit_kbps):
             self._refresh_beyond(link, forth)
 

@@ -173,11 +173,12 @@ class Reading(Value, frozen=True, omit_defaults=True, tag=READING):
     guess_kbps: Kbps | None = None
     brake_kbps: Kbps | None = None
     ceiling_kbps: Kbps | None = None
-    saved_price: Share = 0.0  # until this steward has given one
+    saved_price: Share = 0  # until this steward has given one
     owed_kbps: tuple[Kbps, Kbps] | None = None  # the seats from before the member's restart, outward and inward
-    earlier_base_load: Share = 0.0  # of its fullest group, under a steward that has since gone out of reach
+    earlier_base_load: Share = 0  # of its fullest group, under a steward that has since gone out of reach
     is_tail: bool = False
     limit_kbps: Kbps | None = None
+    tick: Count = 0  # if this is a first reading or a fall, the guard's uptime then, in surveys
 
     @property
     def key(self) -> Key:
