@@ -29,6 +29,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A dead relay's claim for a stream that had ended stood for good](a-dead-receivers-claim-stood-for-good.md)
 - [A dead relay that was heard for a moment held up a start](a-dead-relay-heard-for-a-moment.md)
 - [A dead relay held up every start near it for 43 s](a-dead-relay-held-up-every-start.md)
+- [A dead rival's last answer cleared a start](a-dead-rivals-answer-cleared-a-start.md)
 - [Behind nginx, a dead sender kept its air for 16 minutes](a-dead-sender-behind-a-proxy.md)
 - [A restarted guard repaid its debt with a seat on a link that was down](a-debt-repaid-onto-a-link-that-is-down.md)
 - [What a restarted relay owed stayed on its old channel](a-debt-stayed-on-the-old-channel.md)

@@ -98,6 +98,10 @@ class Links:
         reading = self._reading(member.tag, cached_tag(to))
         return bool(reading and reading.limit_kbps)
 
+    def stands_in(self, member: Member, to: str) -> bool:
+        reading = self._reading(member.tag, cached_tag(to))
+        return bool(reading and reading.stands_in)
+
     def on_reading(self, member: Member, slot: int, reading: Reading | None) -> BusyLink | None:
         """Returns the link that the reading is of, if that is in the table."""
         readings, receivers = self._readings[member], self._receivers[member]

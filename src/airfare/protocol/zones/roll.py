@@ -42,6 +42,7 @@ class Member:
         self.owes_an_answer = False
         self.vouched_at = -math.inf  # when the latest call was sent that it has answered as a member
         self.silent_since = math.inf
+        self.is_suspected = False  # a neighbour has lost it since its last answer, which therefore clears no start
         self.is_recalled = False  # after a long silence, it is present again only once it has answered a new call
         self.has_ended = False
         self.has_rejoined = False  # without a restart, so that its next session claims all the flows that are left
@@ -126,7 +127,7 @@ class Roll:
             self.call(member)
         member.heard_at = self._clock.now
         if member.owes_an_answer and member.answer.call == member.call and member.mailbox.is_complete:
-            member.owes_an_answer = False
+            member.owes_an_answer = member.is_suspected = False
             if member.answer.is_member:
                 member.vouched_at = member.called_at
             self._changed()
@@ -143,6 +144,11 @@ class Roll:
             member.call, member.called_at, member.owes_an_answer = member.call + 1, self._clock.now, True
             member.mailbox.put(Call(member.call), Urgency.PROMPT)
             self._alarm.by(self._overdue_at(member))
+
+    def suspect(self, member: Member) -> None:
+        """Takes in that a member may be dead, so that its links may have faded with nobody to report it."""
+        member.is_suspected = True
+        self._oldest_vouch.clear()
 
     def expect_start(self, ends: tuple[int, int]) -> float:
         """Calls the roll while a start is still on its way. On slow hops, that cannot wait until its path is known.
@@ -260,8 +266,8 @@ class Roll:
     def _oldest_vouch_around(self, member: Member) -> float:
         if member.tag not in self._oldest_vouch:
             around = [self.members.get(tag) for tag in (member.tag, *member.card.hears)]
-            vouches = (each.vouched_at if each and each.is_present else -math.inf for each in around)
-            self._oldest_vouch[member.tag] = min(vouches)
+            vouches = [each.vouched_at for each in around if each and each.is_present and not each.is_suspected]
+            self._oldest_vouch[member.tag] = min(vouches) if len(vouches) == len(around) else -math.inf
         return self._oldest_vouch[member.tag]
 
     def _waits_for_fleeting(self, tag: int, since: float) -> bool:
@@ -292,7 +298,8 @@ class Roll:
         return by_partners if by_partners == wanted else max(by_partners, min(self._clearance_in_the_dark(tag), wanted))
 
     def _clearance_by_answer(self, member: Member, since: float, wanted: Clearance) -> Clearance:
-        if member.vouched_at >= self._needed(since, wanted):
+        is_in_doubt = member.is_suspected and wanted is Clearance.STARTS
+        if member.vouched_at >= self._needed(since, wanted) and not is_in_doubt:
             return wanted
         self.call(member)
         return Clearance.LAYERS if member.vouched_at >= since else Clearance.NOTHING

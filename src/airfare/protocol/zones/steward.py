@@ -202,6 +202,7 @@ class Steward:
 
     def _on_reading(self, member: Member, slot: int, reading: Reading | None) -> None:
         gets_a_limit = reading and reading.limit_kbps and not self._links.is_limited(member, reading.to)
+        stood_in = reading and self._links.stands_in(member, reading.to)
         link = self._links.on_reading(member, slot, reading)
         if link and gets_a_limit:  # Its flows now cross one more group.
             self._books.on_presence(member)
@@ -211,6 +212,8 @@ class Steward:
             self._news.on_question(link)
         if reading and reading.stands_in and (other := self._roll.members.get(cached_tag(reading.to))):
             self._roll.call(other)
+            if not stood_in:
+                self._roll.suspect(other)
 
     # Members that fall silent
 

@@ -1,0 +1,31 @@
+"""A steward must know how old its news is, since a report can be held up and its sender can die."""
+
+from itertools import pairwise
+
+import pytest
+
+from airfare_lab.audit import check
+from airfare_lab.scenario import Crash
+from airfare_lab.simulator import Simulation
+from airfare_lab.simulator.hazards import Hazards, OneWayLoss
+from tests.protocol.meshes import kept_promises, link, mesh, start
+
+RADIOS_OF_S = [link("s" + leaf, channel=20 + n) for n, leaf in enumerate("xyz")]  # which make it the steward
+
+
+@pytest.mark.parametrize("lost_s", [0.3, 0.7, 0.9])
+def test_a_fall_whose_report_is_lost_for_a_while_is_still_cut_within_2_s(lost_s):
+    """The guard's own stream has no layer to lose, so only the steward can end the overload."""
+    links = link("sa", 9), link("gs", ((0, 1), (30.01, 0.95))), *RADIOS_OF_S
+    scenario = mesh(links, start(0, "sa", "film", "news"), start(0, "gs"), duration_s=34)
+    kept_promises(scenario, hazards=Hazards(losses=(OneWayLoss("g", "s", 30.05, 30.05 + lost_s, 1),)))
+
+
+@pytest.mark.parametrize("at", [19.5 + n / 5 for n in range(6)])
+def test_a_start_is_not_cleared_by_the_last_answer_of_a_rival_that_has_since_been_lost(at):
+    """While the start is on its way to `p` and back, `u` dies and its link fades, so that the seat on that grows."""
+    way = [link(ends, channel=n) for n, ends in enumerate([*pairwise("hgfs"), *pairwise("rmnop")], 2)]
+    links = "sr", "ru", link("uv", ((0, 40), (20.05, 0.5))), *way, *RADIOS_OF_S
+    starts = start(0, "rv", "seated"), start(19.7, "sr", "first"), start(at, "hp")
+    scenario = mesh(links, *starts, Crash(20.04, "u"), duration_s=26)
+    assert "squeezed" not in check(scenario, Simulation(scenario).finish())
