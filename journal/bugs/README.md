@@ -516,6 +516,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [Two names with one hash](two-names-with-one-hash.md)
 - [After two old disks, a retried start undoes its stop](two-old-disks-forget-a-stop.md)
 - [Two old disks outvoted the right one](two-old-disks.md)
+- [Two neighbours with old disk images gave a seat away](two-old-images-and-a-seat.md)
 - [Two old images outvoted a replica that was off](two-old-images-outvoted-an-absent-replica.md)
 - [A proxy on two ports gives one address two streams](two-ports-give-two-streams.md)
 - [Two relays kept telling each other that they were unheard](two-relays-kept-saying-that-they-were-unheard.md)

@@ -114,14 +114,19 @@ def test_after_a_power_cut_seats_are_kept_although_every_relay_near_them_has_los
     assert State.PREEMPTED not in [rate.state for rate in rates(lines, "admitted")]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/what-waiting-would-cost.md")
-def test_after_a_power_cut_seats_are_kept_although_both_ends_of_their_link_have_old_images():
+NO_WITNESS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see journal/bugs/two-old-images-and-a-seat.md"
+)
+
+
+@pytest.mark.parametrize("old", ["bB", pytest.param("xbB", marks=NO_WITNESS)])
+def test_after_a_power_cut_seats_are_kept_although_both_ends_of_their_link_have_old_images(old):
     links = [link("hx", channel=2), link("xb", channel=3), link("bB", 0.9), link("aA", 0.9), link("na", channel=4)]
     cut = *(Crash(10, relay) for relay in "hxbBaA"), *(Restart(10.5, relay) for relay in "xbBaA"), Restart(17, "h")
     starts = start(2, "hB", "admitted"), start(10.6, "nA", "newcomer", priority=1)
     simulation = Simulation(mesh(links, *starts, *cut, hears=(Hearing("A", "B", 1),)))
     simulation.run_until(1)
-    images = simulation.back_up("bB")
+    images = simulation.back_up(old)
     simulation.run_until(10.2)
     simulation.restore(images)
     assert State.PREEMPTED not in [rate.state for rate in rates(simulation.finish(), "admitted")]

@@ -50,6 +50,8 @@ class Debts:
         self._stranded: set[Flow] = set()  # the flows that may be admitted, and have no link to go on by
         self._forwarded: Counter[tuple[str, str]] = Counter()  # by home and stream. Both are kept only while we owe
         self._has_old_disk = False
+        self._missed: dict[Peer, tuple[float, float]] = {}  # the kbps that each neighbour has saved, and we have not
+        self._kept_running: set[Peer] = set()
         self._complete_hops = 0  # as in `LinkSeats`
         self._clock, self._lapses_at = clock, clock.now + OWED_S
         self._repayment = Alarm(clock, self._check_for_repayment)
@@ -57,8 +59,16 @@ class Debts:
             self._repayment.within(REPAYMENT_CHECK_S)
 
     def owed_on_link_to(self, peer: Peer) -> tuple[float, float] | None:
+        """Streams that our disk has missed on one link may have crossed any other whose far end restarted too."""
         if self.memory is Memory.WHOLE:
             return None
+        outward, inward = self._recorded_on_link_to(peer) or (0, 0)
+        for other, (to_it, from_it) in self._missed.items():
+            if other is not peer and peer not in self._kept_running:
+                outward, inward = outward + from_it, inward + to_it
+        return (outward, inward) if outward or inward else None
+
+    def _recorded_on_link_to(self, peer: Peer) -> tuple[float, float] | None:
         if (theirs := self._heard.get(peer)) and theirs.memory > self.memory:
             kbps = max(theirs.kbps[0], self._owed.get(peer.name, (0, 0))[0]), theirs.kbps[1]  # Our home's may be older.
             return kbps if any(kbps) else None
@@ -74,14 +84,25 @@ class Debts:
     def on_seats(self, peer: Peer, seats: LinkSeats) -> None:
         """A neighbour that has forgotten nothing counts our new flows too, so only its first word tests our disk."""
         is_of_before = seats.memory is Memory.SAVED or peer not in self._heard
+        if peer not in self._heard and seats.memory is Memory.WHOLE:
+            self._kept_running.add(peer)
         self._heard[peer] = seats
         self._has_old_disk |= is_of_before and seats.kbps[0] > self._owed.get(peer.name, (0, 0))[0]
+        if is_of_before and self.memory is Memory.SAVED:
+            self._note_missed(peer, seats)
         if seats.memory < self.memory:
             self._tell(peer, Urgency.PROMPT)
         elif seats.memory > self.memory:
             self._on_change()
         if self.memory is not Memory.WHOLE and seats.complete_hops:
             self._repayment.within(REPAYMENT_GAP_S)
+
+    def _note_missed(self, peer: Peer, seats: LinkSeats) -> None:
+        to_it, from_it = self._owed.get(peer.name, (0, 0))
+        missed = max(seats.kbps[0] - to_it, 0), max(seats.kbps[1] - from_it, 0)
+        if missed != self._missed.get(peer, (0, 0)):
+            self._missed[peer] = missed
+            self._on_change()
 
     def _tell(self, peer: Peer, urgency: Urgency) -> None:
         if peer.is_tail:
@@ -124,7 +145,7 @@ class Debts:
         """
         if peer.is_tail:
             return self.max_hops
-        onward, owed = self.owed_on_link_to(peer) or (0, 0)
+        onward, owed = self._recorded_on_link_to(peer) or (0, 0)
         if (theirs := self._heard.get(peer)) is None:  # Seats on a link that is down have no size but our debt.
             return 0 if owed or onward or not self._is_disk_confirmed else self.max_hops
         has_all_that_was_sent = self._present.get(peer.name, (0, 0))[1] >= theirs.sent_kbps - 1e-6
