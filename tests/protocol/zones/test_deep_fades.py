@@ -143,7 +143,6 @@ def test_a_stream_that_is_shut_out_while_its_stamps_change_takes_no_room_from_a_
     assert {rate.state for rate in rates(lines, "second")} == {State.ACTIVE}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-stand-in-preempted-too-soon.md")
 def test_a_steward_that_hears_of_a_fade_one_way_first_preempts_no_stream_for_one_that_the_other_way_shuts_out():
     links = link("ab", ((0, 20), (14, 1.3))), link("ax", channel=6)
     starts = start(4, "ba", "back"), start(6, "ab", "large", "large"), start(8, "ab", "small")

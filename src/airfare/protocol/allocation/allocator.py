@@ -243,8 +243,10 @@ class Allocator:
         self._preempted = shut_out(self._overloads.sinking)
         if self._overloads.note_preemptions(now, [group for path, group in self._preempted.items() if path.kept]):
             self._preempted = shut_out(self._overloads.sinking)
-        for path in [each for each in self._preempted if each not in before and self._may_await_the_roll(each, now)]:
-            del self._preempted[path]
+        for path, group in list(self._preempted.items()):
+            if path not in before and path.kept and now < (due := self._may_await_news_until(path, group)):
+                del self._preempted[path]
+                self._alarm.by(due)
         resumed = [path for path in before if path not in self._preempted]
         stopped = [path for path, group in self._preempted.items() if group is not before.get(path)]
         for path in resumed:
@@ -256,18 +258,23 @@ class Allocator:
             self._zone.changed = dict.fromkeys(stopped) | self._zone.changed
         self._aim(resumed + stopped)
 
-    def _may_await_the_roll(self, path: Path, now: float) -> bool:
-        """Whether a new steward has yet to hear from some rivals, and could still preempt this path in time.
+    def _may_await_news_until(self, path: Path, group: Group) -> float:
+        """Returns how long a preemption can wait for news that may shut out a larger stream of a higher rank instead.
 
-        Their airtime may shut out a larger stream of a higher rank instead, and so leave room for this one.
+        A new steward has yet to hear from some rivals. Any steward hears of a fade from one end of its link first.
         """
-        due = self.inherited_fall_at + c.FIRST_CUT_BY_S - path.facts.delay_s
-        if now >= due or not path.kept:
-            return False
-        if self._clearance(path, Clearance.BASES) and all(group.is_known for group in self._zone.groups):
-            return False
-        self._alarm.by(due)
-        return True
+        slack_s = c.FIRST_CUT_BY_S - path.facts.delay_s
+        due = self.inherited_fall_at + slack_s
+        if self._clock.now < due and not self._knows_all_rivals_of(path):
+            dropped_at = max(link.readings.dropped_at for link in group.links)
+            has_fallen_again = dropped_at > self.inherited_fall_at + c.OTHER_WAY_S
+            return -math.inf if has_fallen_again else due
+        fell_at, heard_by = preemption.one_sided_fade(group, self._clock.now)
+        began_at = min(fell_at, self._overloads.began_at(group))
+        return min(heard_by, began_at + slack_s - path.facts.delay_s)  # which leaves time for a second preemption
+
+    def _knows_all_rivals_of(self, path: Path) -> bool:
+        return bool(self._clearance(path, Clearance.BASES)) and all(group.is_known for group in self._zone.groups)
 
     def _obey_radios(self, now: float) -> None:
         """A ceiling concerns all of a group's streams. So among hundreds, a new one has its base layer until a turn.

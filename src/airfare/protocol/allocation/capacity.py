@@ -105,6 +105,13 @@ class Readings:
         return max(1 - math.prod(steps[1:2] + steps[1:]), 0)
 
     @property
+    def dropped_at(self) -> float:
+        """When it last fell by one large step, or minus infinity if it has changed since."""
+        changes = self._changes
+        has_dropped = len(changes) > 1 and changes[-1][1] * math.exp(FADE_CLIP) < changes[-2][1]
+        return changes[-1][0] if has_dropped else -math.inf
+
+    @property
     def fluctuates(self) -> bool:
         """Whether it keeps rising and falling by more than a wobble, so that `variance` says how far it may fall."""
         return sum([later > WOBBLE * kbps for (_, kbps), (_, later) in pairwise(self._changes)]) >= FADING_RISES

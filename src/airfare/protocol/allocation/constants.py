@@ -16,6 +16,7 @@ RESUME_LIMIT = 0.946  # the highest load at which a preempted stream resumes, ju
 ROOMY_LIMIT = 0.85  # up to this load a preempted stream resumes at once, and a group needs no plan
 HOLD_DOWN_S = 3.0  # from its second preemption on, a stream resumes only if it has fitted for this long
 SINKING_S = 0.7  # so must every stream, if an overload this old needs a preemption. That leaves time for one more
+OTHER_WAY_S = 0.15  # the two ends of a link date one fade within this time: a survey, and jitter
 DISPLACE_S = 0.6  # past the travel of a stop, a stream that resumes waits this long before it displaces another
 CRASH_SHOWS_S = (
     5.5  # and up to this long for a guard that has not been heard since. A dead one's airtime is free by then

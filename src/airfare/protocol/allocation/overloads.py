@@ -90,6 +90,9 @@ class Overloads:
         kbps = path.curve.kbps[min(path.kept, path.facts.held)] - path.curve.kbps[path.target]
         self._cuts.append(Cut(now + path.facts.delay_s + c.LANDING_S, path.route, kbps))
 
+    def began_at(self, group: Group) -> float:
+        return self._open[group].began_at if group in self._open else math.inf
+
     @property
     def sinking(self) -> set[Group]:
         return {group for group, overload in self._open.items() if overload.is_sinking}

@@ -23,6 +23,7 @@ from airfare.protocol.allocation.constants import (
     CRASH_SHOWS_S,
     DISPLACE_S,
     HOLD_DOWN_S,
+    OTHER_WAY_S,
     RESUME_LIMIT,
     ROOMY_LIMIT,
 )
@@ -74,6 +75,21 @@ def shut_out(
 def waits_for_a_start(group: Group) -> bool:
     """Whether a preemption there may depend on news of whether a start was admitted."""
     return group.load.starting > 0 and group.load.seats + group.load.starting > MAX_LOAD
+
+
+def one_sided_fade(group: Group, now: float) -> tuple[float, float]:
+    """Looks for a busy link whose deep fall has been reported one way only.
+
+    Returns when it fell, and when a report of the other way would have come. Without such a link, both are `now`.
+    """
+    busy = {(link.facts.guard, link.facts.receiver): link for link in group.links if link.air.kept}
+    for (guard, receiver), link in busy.items():
+        back, fell_at = busy.get((receiver, guard)), link.readings.dropped_at
+        if back and back.readings.dropped_at < fell_at - OTHER_WAY_S:
+            heard_by = fell_at + back.facts.lag_s + OTHER_WAY_S
+            if now < heard_by:
+                return fell_at, heard_by
+    return now, now
 
 
 def _takes_part(path: Path) -> bool:
