@@ -70,6 +70,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A group that does not exist](a-group-that-does-not-exist.md)
 - [A guard preempted a small stream for a large one that could not run](a-guard-preempted-the-wrong-stream.md)
 - [A guard thinned for good on a link that wobbled](a-guard-thinned-for-good-on-a-wobbling-link.md)
+- [A guard left an overload to a steward that could not answer in time](a-guard-waited-for-a-remote-steward.md)
 - [A guard was sure of a preemption that was wrong](a-guard-was-sure-and-wrong.md)
 - [A half-copied `.mpg` file was published as a shorter film](a-half-copied-mpg.md)
 - [A large download was cut after a minute's outage](a-held-download-is-cut.md)

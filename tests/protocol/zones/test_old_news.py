@@ -5,7 +5,7 @@ from itertools import pairwise
 import pytest
 
 from airfare_lab.audit import check
-from airfare_lab.scenario import Crash
+from airfare_lab.scenario import Control, Crash
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Hazards, OneWayLoss
 from tests.protocol.meshes import kept_promises, link, mesh, start
@@ -29,3 +29,10 @@ def test_a_start_is_not_cleared_by_the_last_answer_of_a_rival_that_has_since_bee
     starts = start(0, "rv", "seated"), start(19.7, "sr", "first"), start(at, "hp")
     scenario = mesh(links, *starts, Crash(20.04, "u"), duration_s=26)
     assert "squeezed" not in check(scenario, Simulation(scenario).finish())
+
+
+def test_a_guard_ends_a_slight_overload_itself_if_its_steward_is_too_far_away_to_answer_within_2_s():
+    links = link("ab", 5.5), link("gb", ((0, 20), (30, 16))), "bc", "cs", *RADIOS_OF_S
+    starts = start(0, "ab", "film", "news"), start(0, "gb", "other", "news")
+    scenario = mesh(links, *starts, control=Control(450, 0), duration_s=34)
+    assert "overload" not in check(scenario, Simulation(scenario).finish())

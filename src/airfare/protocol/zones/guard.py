@@ -256,10 +256,11 @@ class Guard:
             fell_from = max(report.fell_from_kbps, was)
             added, load = self._added_airtime(fell_from, self._sent_kbps()), report.news.load if report.news else 1
             most_added = self._added_airtime(fell_from, self._top_kbps()) if is_deep else added  # if senders rise
-            if load + c.FALLS_AT_ONCE * most_added <= c.ROOMY_LOAD:
+            is_remote = _is_too_far_to_cut(membership)  # It may be filling the group, on a capacity of long ago.
+            if load + c.FALLS_AT_ONCE * most_added <= c.ROOMY_LOAD and not is_remote:
                 return Urgency.SOON
             is_exposed = not membership.zone.is_ours and self.has_exposed_flows(membership)
-            if is_exposed or most_added >= c.THINNING_AIRTIME:
+            if is_exposed or is_remote or most_added >= c.THINNING_AIRTIME:
                 report.ask(self._transit.next_serial(), was)
                 report.fell_at = min(report.fell_at, self._clock.now)
                 self._deadline.within(c.OWN_STEWARD_S if membership.zone.is_ours else 0)
@@ -320,7 +321,7 @@ class Guard:
             now = self._clock.now
             if now >= due:
                 excess = added if membership.is_doubted else min(load, MAX_LOAD) + added - MAX_LOAD
-                if now >= answered_by or excess > c.SLIGHT_EXCESS:
+                if now >= answered_by or excess > c.SLIGHT_EXCESS or _is_too_far_to_cut(membership):
                     cuts, is_late = cheapest_cuts(exposed, excess * self._kbps), True
                     is_new = any(layers < flow.own_cut for flow, layers in cuts.items())
                     if is_new or excess > c.SLIGHT_EXCESS or sent_kbps > MAX_LOAD * self._kbps:
@@ -402,6 +403,11 @@ class Guard:
 def _is_exposed(flow: Flow, membership: Membership) -> bool:
     zone = membership.zone.id
     return coming_layers(flow) > 0 and not any(each.has_contact and each.zone == zone for each in flow.opened.stamps)
+
+
+def _is_too_far_to_cut(membership: Membership) -> bool:
+    """Whether a report and its answer alone take longer than an overload may last."""
+    return 2 * membership.zone.delay_s > REACTION_S - SURVEY_S - c.CUT_SLACK_S
 
 
 def _shortened(kbps: float) -> float:
