@@ -144,6 +144,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A pulse waited through two pauses](a-pulse-waited-through-two-pauses.md)
 - [A tail's queue of over 3 s was not learned](a-queue-of-over-3-s-was-not-learned.md)
 - [A quick restart in mid-path freed air that was still in use](a-quick-restart-frees-air-in-use.md)
+- [An emulated radio found a new neighbour through a partition](a-radio-heard-through-a-partition.md)
 - [A radio held the television for good](a-radio-held-the-television.md)
 - [Streams lost their marks behind a radio that rewrites MAC addresses](a-radio-that-rewrites-mac-addresses.md)
 - [A stream is raised into the air of others just after a relay on their path restarts](a-raise-just-after-a-restart.md)

@@ -29,9 +29,9 @@ def scripts(scenario: Scenario) -> dict[str, Script]:
     reach: dict[str, dict[str, Steps]] = defaultdict(dict)
     heals: dict[str, list[tuple[float, str]]] = defaultdict(list)
     for (a, b), channels in hearing.items():
-        for channel, reasons in channels.items():
-            hears[a][b, channel] = hears[b][a, channel] = _join(any, reasons)
         together = _together(sides, a, b)
+        for channel, reasons in channels.items():
+            hears[a][b, channel] = hears[b][a, channel] = _noticed(_join(any, reasons), together)
         reach[a][b] = reach[b][a] = _join(all, [together, _join(any, [hears[a][b, channel] for channel in channels])])
         for t in filter(reach[a][b].at, together.changes):
             heals[a].append((t, b))
@@ -93,6 +93,16 @@ def _sides(scenario: Scenario) -> list[tuple[float, frozenset[str]]]:
 
 def _together(sides: Sequence[tuple[float, frozenset[str]]], a: str, b: str) -> Steps:
     return Steps((t, (a in side) == (b in side)) for t, side in sides)
+
+
+def _noticed(in_range: Steps, together: Steps) -> Steps:
+    """A radio goes on hearing a neighbour through a partition, but it cannot find a new one there."""
+    if not (in_range.changes and together.changes):
+        return in_range
+    steps = [(0.0, in_range.at(0))]
+    for t in sorted({*in_range.changes, *together.changes}):
+        steps.append((t, in_range.at(t) and (steps[-1][1] or together.at(t))))
+    return Steps(steps)
 
 
 def _running(scenario: Scenario) -> dict[str, Steps]:

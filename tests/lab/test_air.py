@@ -44,6 +44,11 @@ def test_crashes_and_partitions_do_not_show_but_heals_do():
     assert [script.reaches("c", t) for t in (1, 2, 3)] == [True, False, True]
 
 
+def test_a_relay_that_comes_into_range_beyond_a_partition_is_heard_only_from_the_heal():
+    script = triangle(Partition(2, ("a",)), Heal(6), hears=(Hearing("d", "a", 1, ((0, 3), (4, 20))),))["d"]
+    assert readings(script, lambda survey, _: survey.hears) == [(-5, {("a", 1)}), (3, set()), (6, {("a", 1)})]
+
+
 def test_routes_follow_faults_after_the_delay_or_never():
     faults = Crash(1, "b"), Restart(6, "b"), Partition(11, ("a",))
 
