@@ -2,13 +2,11 @@
 
 import msgspec
 
-from airfare.model.stream import Borrowing
 from airfare.protocol.ports import Output, Survey
 from airfare.protocol.relay import Relay
 
 POLLS_PER_LISTING = 7  # listings cost more than the steps themselves
 INPUTS_PER_LISTING = 31
-SATED_S = 5.0  # Streams that borrow take turns of this length at sending less than their grants.
 
 
 class WatchedRelay(Relay):
@@ -17,9 +15,6 @@ class WatchedRelay(Relay):
     def survey(self, now: float, survey: Survey) -> None:
         """The daemon puts off the poll of a relay that is behind, and may read it meanwhile."""
         super().survey(now, survey)
-        streams = [session.stream for session in self.sessions(partial=self.ready) or ()]
-        borrowers = [stream.name for stream in streams if stream.borrows is not Borrowing.NEVER]
-        self.note_sated(now, frozenset(borrowers[int(now / SATED_S) % 2 :: 2]))
         self._read_between_an_input_and_its_poll()
 
     def receive(self, now: float, datagram: bytes) -> bool:

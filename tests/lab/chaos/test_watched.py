@@ -8,6 +8,7 @@ from airfare_lab import simulator
 from airfare_lab.chaos import watched
 
 OUTSIDE_THE_PROTOCOL = {"rekey"}  # It only replaces the keyring.
+ONLY_FOR_BORROWERS = {"note_sated"}  # Chaos has none. `tests/protocol/test_sated.py` calls it under faults.
 
 
 def members(paths, pattern):
@@ -19,4 +20,5 @@ def test_chaos_uses_every_member_of_a_relay_that_the_daemon_does():
     used = members(Path(daemon.__file__).parent.glob("*.py"), of_a_relay)
     simulated = members([Path(simulator.__file__).with_name("host.py")], r"\brelay\.(\w+)")
     assert "uses" in used
-    assert used - simulated - members([Path(watched.__file__)], r"self\.(\w+)") == OUTSIDE_THE_PROTOCOL
+    unused = used - simulated - members([Path(watched.__file__)], r"self\.(\w+)")
+    assert unused == OUTSIDE_THE_PROTOCOL | ONLY_FOR_BORROWERS
