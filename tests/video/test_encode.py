@@ -309,3 +309,28 @@ def test_av1_is_read(tmp_path):
     options = "-f lavfi -i testsrc2=s=64x36:d=1 -c:v libaom-av1 -cpu-used 8"
     ffmpeg.run([*options.split(), str(video := tmp_path / "film.webm")])
     assert (probe(video).width, len(probe(video).picture_s)) == (64, 25)
+
+
+@pytest.mark.parametrize(
+    ("name", "layout", "tracks"),
+    [
+        ("cover.mkv", "-map 0 -map 0 -map 1 -filter:v:0 trim=end_frame=1 -c:v:0 mjpeg -c:v:1 mpeg4", (1, 2)),
+        ("empty.ts", "-map 0 -map 1 -map 1 -bsf:a:0 noise=drop=1", (0, 2)),
+        ("mux.ts", "-map 1 -map 0 -map 1 -program title=radio:st=0 -program title=tv:st=1:st=2", (1, 2)),
+    ],
+)
+def test_the_films_own_tracks_are_chosen_although_others_come_first(tmp_path, name, layout, tracks):
+    ffmpeg.run([*FLASH, *BEEP, *layout.split(), "-c:a", "mp2", str(tmp_path / name)])
+    source = probe(tmp_path / name)
+    assert (source.picture, source.sound) == tracks
+
+
+def test_a_cameras_film_with_raw_sound_is_refused_only_if_it_has_a_hole(tmp_path):
+    codecs = "-c:v", "libx264", "-c:a", "pcm_s16le", "-movflags", "faststart"
+    ffmpeg.run([*FLASH, *BEEP, *codecs, str(video := tmp_path / "camera.mov")])
+    assert probe(video).sound == 1
+    content = bytearray(video.read_bytes())
+    content[200_000:265_536] = bytes(65_536)
+    video.write_bytes(content)
+    with pytest.raises(VideoError, match="has gaps"):
+        probe(video)

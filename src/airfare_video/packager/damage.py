@@ -2,6 +2,7 @@
 
 import mmap
 import re
+from collections.abc import Iterable
 from pathlib import Path
 from uuid import UUID
 
@@ -19,6 +20,11 @@ ASF_INDEX_SHARE = 0.01  # A file that lacks only its index is whole.
 def has_hole(path: Path, start: int, end: int) -> bool:
     with _mapped(path) as content:
         return content.find(HOLE, start, end) >= 0
+
+
+def has_blank_packet(path: Path, positions: Iterable[int]) -> bool:
+    with _mapped(path) as content:
+        return any(content[at : at + LEAST_PADDED_BYTES] == bytes(LEAST_PADDED_BYTES) for at in positions)
 
 
 def ends_abruptly(path: Path, format_name: str, has_complaints: bool) -> bool:

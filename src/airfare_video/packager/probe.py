@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 import subprocess
+from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -24,6 +25,7 @@ JUMP_S, STEP_BACK_S = 10.0, 0.1
 UNSTEADY_FORMATS = "mpegts", "mpeg", "ogg"
 """These can be cut or joined at any point, so they state no length and their timestamps may jump."""
 RAW_CODECS = "pcm_", "rawvideo"  # Their silence and their black are zeros.
+ESCAPED_CODECS = "h264", "hevc"  # No packet of theirs begins with a run of zeros.
 LEAD_IN_S = 3.0  # decoding begins this far before a picture, to pass a key frame
 REORDERED_FRAMES = 4  # a file's last picture is among the last so many that are shown
 FFMPEG_ERRORS = 16  # a level of its log
@@ -47,6 +49,7 @@ class Source:
     height: int
     duration_s: float  # from its first picture to the end of its picture or its sound
     picture_s: Sequence[float]  # when each picture is shown, from the first that can be decoded
+    picture: int  # the stream of its picture
     sound: int | None  # the stream of its default sound
     sound_after_s: float  # from its first picture to its first sound
 
@@ -59,13 +62,12 @@ class Source:
 def probe(path: Path) -> Source:
     """Raises VideoError if the file is no video, is incomplete, or has a clock that jumps."""
     path = path.resolve()
-    about = json.loads(_ffprobe(path, "-of", "json", "-show_format", "-show_streams").stdout or "{}")
+    shown = "-show_format", "-show_streams", "-show_programs"
+    about = json.loads(_ffprobe(path, "-of", "json", *shown).stdout or "{}")
     streams = [each for each in about.get("streams", ()) if not each["disposition"]["attached_pic"]]
-    picture = next((each for each in streams if each.get("codec_type") == "video"), None)
-    sounds = sorted((each for each in streams if each.get("codec_type") == "audio"), key=_is_not_default)
-    listed, complaints = packets(path) if picture else ([], "")
-    if not picture or not (pictures := [each for each in listed if each.stream == picture["index"]]):
-        raise VideoError(f"{path} is not a video that can be read")
+    listed, complaints = packets(path) if _of_kind("video", streams) else ([], "")
+    picture, sounds = _main_tracks(path, streams, about.get("programs", ()), listed)
+    pictures = [each for each in listed if each.stream == picture["index"]]
     sound = [each for each in listed if sounds and each.stream == sounds[0]["index"]]
     if about["format"]["format_name"] in UNSTEADY_FORMATS:
         _check_clock(path, pictures, sound)
@@ -87,7 +89,29 @@ def probe(path: Path) -> Source:
     end_s = max(each.shown_s + each.duration_s for each in pictures + sound)
     shown_s = sorted(each.shown_s - start_s for each in pictures if each.shown_s >= start_s)
     sound_after_s = _first_frame(path, sound, "asettb=AVTB,ashowinfo")[0] - start_s if sound else 0.0
-    return Source(path, width, height, end_s - start_s, shown_s, sound[0].stream if sound else None, sound_after_s)
+    tracks = picture["index"], sound[0].stream if sound else None
+    return Source(path, width, height, end_s - start_s, shown_s, *tracks, sound_after_s)
+
+
+def _main_tracks(
+    path: Path, streams: Sequence[dict[str, Any]], programs: Sequence[dict[str, Any]], listed: Sequence[Packet]
+) -> tuple[dict[str, Any], list[dict[str, Any]]]:
+    """Its picture, and the sounds that go with that, the best first.
+
+    A file may also have a cover that is not marked as one, empty tracks, or the tracks of other broadcasts.
+    """
+    counts = Counter(each.stream for each in listed)
+    if not (videos := [each for each in _of_kind("video", streams) if counts[each["index"]]]):
+        raise VideoError(f"{path} is not a video that can be read")
+    picture = min(videos, key=lambda each: counts[each["index"]] == 1)
+    members = ({each["index"] for each in program["streams"]} for program in programs)
+    own = next((indexes for indexes in members if picture["index"] in indexes), None)
+    sounds = (each for each in _of_kind("audio", streams) if own is None or each["index"] in own)
+    return picture, sorted(sounds, key=lambda each: not counts[each["index"]])
+
+
+def _of_kind(kind: str, streams: Sequence[dict[str, Any]]) -> list[dict[str, Any]]:
+    return sorted((each for each in streams if each.get("codec_type") == kind), key=_is_not_default)
 
 
 def packets(path: Path) -> tuple[list[Packet], str]:
@@ -145,6 +169,10 @@ def _is_damaged(
     positions = [each.position for each in listed if each.position >= 0] or [0]
     if may_have_hole and damage.has_hole(path, min(positions), max(positions)):
         return True
+    if has_raw_track and format_name.startswith("mov,"):  # Its index says exactly where each packet is.
+        pictures = {each["index"] for each in _of_kind("video", streams) if each.get("codec_name") in ESCAPED_CODECS}
+        if damage.has_blank_packet(path, (each.position for each in listed if each.stream in pictures)):
+            return True
     # Matroska's reader skips a hole, and lists no packets there.
     return "[matroska" in complaints or damage.ends_abruptly(path, format_name, f"[{format_name}" in complaints)
 
