@@ -17,7 +17,7 @@ def patient_senders(monkeypatch):
 
 @pytest.fixture(autouse=True)
 def state_folder(tmp_path_factory, monkeypatch):
-    monkeypatch.setenv("STATE_DIRECTORY", str(tmp_path_factory.getbasetemp()))
+    monkeypatch.setenv("STATE_DIRECTORY", str(tmp_path_factory.mktemp("state")))
 
 
 @pytest.fixture

@@ -15,6 +15,7 @@ from yarl import URL
 
 from airfare.client import Client, Unreachable
 from airfare.model.stream import Cause, Grant, Reply, Result, State, Stream, Why
+from airfare_video.memory import Memory
 from airfare_video.origin.app import Origin, Settings
 from airfare_video.origin.asking import Places
 from airfare_video.origin.main import lasting_name
@@ -459,10 +460,9 @@ async def test_a_cap_that_had_no_answer_is_lifted_when_it_is_no_longer_wanted(mo
             booking.cap = None
             raise Unreachable("its answer was lost")
 
+    interventions = Interventions(Names(""), Memory())
     async with LosesAnswers("127.0.0.1:9") as client:
-        booking = Booking(
-            client, Stream("film", "b", ((500, 55), (1000, 70)), 0), 1, lambda: None, Interventions(Names(""))
-        )
+        booking = Booking(client, Stream("film", "b", ((500, 55), (1000, 70)), 0), 1, lambda: None, interventions)
         booking.cap, client.stop_soon = 500, lambda *_: asyncio.create_task(asyncio.sleep(0))
         await until(lambda: caps[:2] == [pytest.approx(500, abs=0.01), None])
         booking.release()

@@ -168,7 +168,8 @@ async def test_a_channel_that_begins_with_a_still_has_room_to_rise_and_is_then_b
 
 @pytest.mark.parametrize("rates", [(400, 3200), (3200, 400)])
 @in_a_loop
-async def test_each_lone_playlist_of_a_folder_is_booked_at_its_own_rate(tmp_path, rates):
+async def test_each_lone_playlist_of_a_folder_is_booked_at_its_own_rate(tmp_path, rates, monkeypatch):
+    monkeypatch.setattr("airfare_video.viewers.household.BETWEEN_SEGMENTS_S", 0)
     async with origin(tmp_path, home := Home(), terms=TERMS) as player:
         for kbps in rates:
             write_lone_playlist(tmp_path / f"{kbps}.m3u8", kbps)

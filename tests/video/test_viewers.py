@@ -135,10 +135,11 @@ class IdleMesh(Home):
 
 @pytest.mark.parametrize("top_bps", [1_500_000, 300_000])
 @in_a_loop
-async def test_a_player_that_goes_back_from_a_film_to_a_plain_file_is_not_held(tmp_path, top_bps):
+async def test_a_player_that_goes_back_from_a_film_to_a_plain_file_is_not_held(tmp_path, top_bps, monkeypatch):
     async def files(request):
         return web.FileResponse(tmp_path / request.match_info["name"])
 
+    monkeypatch.setattr("airfare_video.viewers.household.BETWEEN_SEGMENTS_S", 0)
     (tmp_path / "clip.mp4").write_bytes(bytes(1000))
     manifest = write_title(tmp_path / "film") / "manifest.mpd"
     rates = manifest.read_text().replace("340000", "100000").replace("740000", "200000")

@@ -4,7 +4,6 @@ from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager, suppress
 from dataclasses import replace
 from functools import partial
-from itertools import accumulate
 from os.path import commonprefix
 
 from aiohttp import web
@@ -19,12 +18,13 @@ from airfare_video.manifests.title import (
     Part,
     Title,
     Track,
-    folder_of,
+    folders_of,
     is_from_a_sample,
     path_of,
     rates_from,
     suffix_of,
 )
+from airfare_video.memory import Memory
 from airfare_video.origin import players
 from airfare_video.origin.asking import AS_IS, FROM_VILLAGE, IN_TOWN, Ask
 from airfare_video.origin.villages import Villages
@@ -34,12 +34,10 @@ from airfare_video.sources.renditions import Chosen, Renditions
 from airfare_video.sources.source import Body
 from airfare_video.tasks import Result, in_thread
 from airfare_video.viewers.bid import Bid
-from airfare_video.viewers.booking import Place
 from airfare_video.viewers.viewer import Viewer
 
 MAX_SEARCHED = 16
 """Of the manifests in one folder, those with the most similar names are searched for a file."""
-MAX_WATCHED = 60_000
 
 
 class Titles:
@@ -48,11 +46,11 @@ class Titles:
     town = ""
     """In a village, the URL of the town's origin."""
 
-    def __init__(self, catalogue: Catalogue, villages: Villages) -> None:
+    def __init__(self, catalogue: Catalogue, villages: Villages, memory: Memory) -> None:
         self.catalogue = catalogue
         self._villages = villages
-        self._watched: dict[tuple[Place, int], Ladder] = {}
-        """By household and the hash of a folder or playlist, the latest last. A resuming player reads no manifest."""
+        self._memory = memory
+        """It has each screen's ladders by their folders and playlists, since a resuming player reads no manifest."""
 
     async def answer(self, attempt: Callable[[], Awaitable[Result]]) -> Result:
         return await attempt()
@@ -106,10 +104,7 @@ class Titles:
         title = title.main_picture if mark else title
         viewer = ask.household.viewer(ask.screen, player, title, partial(Bid.of_player, headroom=headroom))
         for path in *_playlists(title)[:MAX_SEARCHED], title.folder:
-            self._watched.pop(key := (ask.household.reservation.place, hash(path)), None)
-            self._watched[key] = viewer.bid.ladder
-            if len(self._watched) > MAX_WATCHED:
-                del self._watched[next(iter(self._watched))]
+            self._memory.put(_key(ask, path), viewer.bid.ladder)
         return viewer
 
     async def viewer_of_file(self, ask: Ask) -> Viewer:
@@ -162,7 +157,8 @@ class Titles:
             reservation = ask.household.reservation
             earlier = known[0].bid.ladder if known else await reservation.ladder_before_restart(not is_playlist)
         title = Title(ask.ref, (), assumed_kbps=tuple(max(1, int(kbps / HEADROOM)) for kbps, _ in earlier or ()))
-        if is_playlist and before_pause:  # All the playlists of that title share one viewer.
+        if before_pause and (is_playlist or not any(each.title.renditions for each in known)):
+            # All the tracks of that title share one viewer.
             resumed = (each.title for each in known if each.title.assumed_kbps == title.assumed_kbps)
             return self.viewer(ask, next(resumed, title))
         if is_playlist and not self.catalogue.source.transcodes:
@@ -177,10 +173,8 @@ class Titles:
         return viewers[0] if viewers else self.viewer(ask, title)
 
     def _ladder_before_pause(self, ask: Ask) -> Ladder | None:
-        folders = accumulate(f"{name}/" for name in folder_of(ask.ref).split("/")[:-1])
-        paths = [path_of(ask.ref)] if suffix_of(ask.ref) == ".m3u8" else folders
-        ladders = [self._watched.get((ask.household.reservation.place, hash(path))) for path in paths]
-        return next(filter(None, reversed(ladders)), None)
+        paths = [path_of(ask.ref)] if suffix_of(ask.ref) == ".m3u8" else folders_of(ask.ref)
+        return next(filter(None, (self._memory.get(_key(ask, path), Ladder) for path in paths)), None)
 
     async def _title_that_lists(self, ask: Ask, manifests: list[str]) -> Title | None:
         """If none is found to list a segment, it is the one whose name is most like the segment's."""
@@ -216,6 +210,11 @@ class Titles:
             with suppress(VideoError):
                 return await self.read(ask, ref)
         return known.title if known else None
+
+
+def _key(ask: Ask, path: str) -> tuple[str | None, ...]:
+    place = ask.household.reservation.place
+    return place.address, place.relay, ask.screen, path
 
 
 def _playlists(title: Title) -> list[str]:

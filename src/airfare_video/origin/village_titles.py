@@ -14,6 +14,7 @@ from airfare_video.errors import Missing, VideoError
 from airfare_video.manifests import names
 from airfare_video.manifests.names import TrackName
 from airfare_video.manifests.title import Part, Title, folder_of, suffix_of
+from airfare_video.memory import Memory
 from airfare_video.origin.asking import AS_IS, FROM_VILLAGE, IN_TOWN, Ask
 from airfare_video.origin.titles import Titles
 from airfare_video.origin.villages import Villages
@@ -44,7 +45,7 @@ class Channel:
 
 class VillageTitles(Titles):
     def __init__(self, village: Village) -> None:
-        super().__init__(village.catalogue, Villages({}))
+        super().__init__(village.catalogue, Villages({}), Memory())
         self.town = village.url_of("/").removesuffix("/")
         self._village = village
         self._channels: dict[str, Channel] = {}

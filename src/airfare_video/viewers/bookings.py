@@ -9,6 +9,7 @@ from contextlib import suppress
 from airfare.client import Client, ClientError
 from airfare.model.ladder import Ladder
 from airfare.model.stream import QUIET_S, Borrowing, Match, Stream
+from airfare_video.memory import Memory
 from airfare_video.tasks import cancel
 from airfare_video.viewers.booking import (
     ROOM_MADE_S,
@@ -19,7 +20,7 @@ from airfare_video.viewers.booking import (
     Status,
     Terms,
 )
-from airfare_video.viewers.interventions import Interventions, Names, Recipient, asker_of
+from airfare_video.viewers.interventions import Interventions, Names, Recipient, Viewing, asker_of
 
 log = logging.getLogger(__name__)
 
@@ -44,7 +45,8 @@ class Bookings:
         self._client = client
         self._running: dict[asyncio.Task[None], Booking] = {}
         self._names = Names(terms.origin)
-        self._interventions = Interventions(self._names)
+        self.memory = Memory(terms.origin)
+        self._interventions = Interventions(self._names, self.memory)
         self._last_looks: dict[str, asyncio.Task[None]] = {}
         self._looking = asyncio.Semaphore(LAST_LOOKS_AT_ONCE)
         self._may_list_more, self._check_is_due = asyncio.Event(), asyncio.Event()
@@ -175,7 +177,15 @@ class Bookings:
         if self._startup:
             await self._startup.listed()
         its = self._interventions[Recipient.at(place.address, place.to)]
-        return its.earlier_ladder if even_if_left or not its.was_earlier_left else None
+        return its.earlier_ladder if even_if_left or not its.earlier_viewing.was_left else None
+
+    def screens_before_restart(self, booking: Booking) -> tuple[int, ...]:
+        its = self._interventions[booking.recipient]
+        return its.earlier_viewing.screens if its.is_returning else ()
+
+    def note_screens(self, booking: Booking, screens: tuple[int, ...]) -> None:
+        if booking.was_admitted:
+            self._interventions.note_viewing(booking.stream, booking.status is not Status.PREEMPTED, screens)
 
     def note_leaving(self, place: Place) -> None:
         self._interventions.note_leaving(Recipient.at(place.address, place.to))
@@ -194,6 +204,8 @@ class Bookings:
         name = self._names.new(its.has_left, is_after_stop=its.stopped_serial >= max(its.resumed_serial, 1))
         match = Match("tcp", source_port=place.server_port, destination=place.address, borrows=Borrowing.FIRST)
         stream = Stream(name, place.to, ladder, asked_at, self.terms.priority, weight, match=match)
+        if replaces and (viewing := self.memory.get(replaces.stream.name, Viewing)):
+            self.memory.put(name, viewing)
         booking = Booking(
             self._client,
             stream,
@@ -222,3 +234,4 @@ class Bookings:
             booking.release()
         await asyncio.gather(*self._running, return_exceptions=True)
         await cancel(list(self._last_looks.values()))
+        self.memory.close()

@@ -1,6 +1,6 @@
 """An operator's cap or stop names one stream, but is meant for its household. This carries it to the later ones.
 
-All of it can be rebuilt from the relay's listing and from `Leavings`, so it outlasts the origin's restart:
+All of it can be rebuilt from the relay's listing and from the origin's `Memory`, so it outlasts the origin's restart:
 
 - A stream's name says which origin and which run started it, and in what order. It also marks the first stream
   after an operator's stop has had its time.
@@ -22,12 +22,14 @@ from typing import NamedTuple
 from airfare.model.ladder import Kbps, Ladder
 from airfare.model.status import SessionStatus
 from airfare.model.stream import Grant, Stream, is_own_number
-from airfare_video.viewers.leavings import Leavings
+from airfare_video.memory import Memory
 
 LEAST_RANK = 2**32
 """Lower numbers are for the caps with which the origin gives back unused bandwidth."""
 KEPT_S = 660.0
 """For a household with no stream. That is a little longer than the relay lists a stopped one."""
+RETURN_S = 15.0
+"""After the origin's restart, those who were watching have this long to take their places again."""
 
 
 class Names:
@@ -37,7 +39,6 @@ class Names:
         prefix = f"video-{hashlib.sha256((origin or secrets.token_hex()).encode()).hexdigest()[:16]}-"
         rest = "[0-9a-f]{8}-(?P<serial>[0-9a-f]{12})(?P<afresh>n?)(?P<after_stop>s?)"
         self.parse = re.compile(prefix + rest).fullmatch
-        self.are_lasting = bool(origin)
         self.of_this_run = prefix + secrets.token_hex(4)
         self.serial = max(LEAST_RANK, time.time_ns() // 10**6)  # the highest so far, of any run that is known
 
@@ -80,6 +81,16 @@ class Limit(NamedTuple):
     kbps: Kbps | None = None
 
 
+@dataclass(frozen=True)
+class Viewing:
+    """What the origin saves about a stream, because the relay's listing does not show it."""
+
+    was_left: bool = False  # Its household stopped watching. Otherwise it was stopped because the origin ended.
+    has_air: bool = False
+    screens: tuple[int, ...] = ()  # the checksums of its viewers, in the order in which they play
+    limit: Limit = field(default_factory=Limit)  # It may be under the base layer, which the stream's cap cannot be.
+
+
 @dataclass
 class Intervention:
     """What is in force for one household."""
@@ -92,13 +103,24 @@ class Intervention:
     has_left: bool = False  # since its last stream that the relay has saved
     earlier_ladder: Ladder | None = None  # of its last stream from an earlier run, whose manifest this run has not seen
     earlier_serial: int = 0
-    was_earlier_left: bool = False
+    earlier_viewing: Viewing = field(default_factory=Viewing)
+    earlier_asked_at: float = math.inf
+    expected_until: float = -math.inf
     used_at: float = 0.0
+
+    @property
+    def is_returning(self) -> bool:
+        """Whether it was watching when the origin's last run ended, and this run has only just learned so."""
+        return time.monotonic() < self.expected_until
+
+    @property
+    def is_owed_air(self) -> bool:
+        return self.is_returning and self.earlier_viewing.has_air and not self.last_name
 
 
 class Interventions:
-    def __init__(self, names: Names) -> None:
-        self._names, self._leavings = names, Leavings(names.parse)
+    def __init__(self, names: Names, memory: Memory) -> None:
+        self._names, self._memory = names, memory
         self._all: dict[Recipient, Intervention] = {}
 
     def __getitem__(self, recipient: Recipient) -> Intervention:
@@ -112,18 +134,20 @@ class Interventions:
             return
         its, serial = self[Recipient.of(session.stream)], int(name["serial"], 16)
         self._names.serial = max(self._names.serial, serial)
-        was_left = session.stream.name in self._leavings
+        viewing = self._memory.get(session.stream.name, Viewing) or Viewing()
         if serial > its.earlier_serial and not session.stream.name.startswith(self._names.of_this_run):
             its.earlier_ladder, its.earlier_serial = session.stream.ladder, serial
-            its.was_earlier_left = was_left
+            its.earlier_viewing, its.earlier_asked_at = viewing, session.stream.asked_at
+            has_ended = viewing.was_left or is_operators_stop(session.grant)
+            its.expected_until = -math.inf if has_ended else time.monotonic() + RETURN_S
         limit, number = Limit(2 * serial - 1 if name["afresh"] else 0), session.cap_number
-        if was_left:
+        if viewing.was_left:
             limit, number = Limit(2 * serial + 2), None
             its.has_left |= serial == its.earlier_serial and not its.last_name
         elif number and not is_own_number(number):
             limit = Limit(2 * serial + session.grant.state.final, session.cap)
         elif number and number[1] >= LEAST_RANK:
-            limit = Limit(number[1], session.cap)
+            limit = viewing.limit if viewing.limit.rank == number[1] else Limit(number[1], session.cap)
         is_read_again = limit.rank == its.limit.rank and number is not None and not is_own_number(number)
         if limit.rank > its.limit.rank or is_read_again:
             its.limit = limit
@@ -144,12 +168,18 @@ class Interventions:
         its = self[recipient]
         its.limit, its.has_left = Limit(2 * self._names.serial), True
         its.earlier_ladder, its.earlier_serial = None, self._names.serial
-        if its.last_name and self._names.are_lasting:
-            self._leavings.add(its.last_name)
+        its.expected_until = -math.inf
+        if its.last_name:
+            self._memory.put(its.last_name, Viewing(was_left=True))
+
+    def note_viewing(self, stream: Stream, has_air: bool, screens: tuple[int, ...]) -> None:
+        self._memory.put(stream.name, Viewing(False, has_air, screens, self[Recipient.of(stream)].limit))
+
+    def is_air_owed_to_others(self, recipient: Recipient) -> bool:
+        return not self[recipient].is_owed_air and any(each.is_owed_air for each in self._all.values())
 
     def forget_old(self, in_use: Container[Recipient]) -> None:
         now = time.monotonic()
-        self._leavings.forget_before(now - 2 * KEPT_S)  # A stop may itself take ten minutes to get through.
         for recipient, each in list(self._all.items()):
             if recipient in in_use:
                 each.used_at = now

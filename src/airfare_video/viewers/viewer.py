@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager
 
@@ -56,6 +57,10 @@ class Viewer:
     @property
     def top_kbps(self) -> Kbps:
         return self.bid.ladder[-1][0]
+
+    def checksum(self, folder: str) -> int:
+        """Tells it from its household's other viewers after a restart, given the folder of its title."""
+        return zlib.crc32(ascii((self.screen, self.player, folder)).encode())
 
     @contextmanager
     def holding(self) -> Iterator[None]:

@@ -1,0 +1,16 @@
+"""Reads the text files that people write."""
+
+import errno
+from pathlib import Path
+
+
+def read_text(path: Path) -> str:
+    """Raises OSError, whose `strerror` names the cause."""
+    return decode_text(path.read_bytes())
+
+
+def decode_text(content: bytes) -> str:
+    try:
+        return content.decode("utf-8-sig")
+    except UnicodeDecodeError:
+        raise OSError(errno.EILSEQ, "it is not UTF-8 text, so save it as UTF-8") from None
