@@ -5,6 +5,7 @@ import zlib
 from pathlib import Path
 
 from airfare.errors import UserError
+from airfare.model.text import decode_text
 
 
 class BadFile(UserError):
@@ -17,6 +18,13 @@ def read_bytes(path: Path) -> bytes:
         return gzip.decompress(data) if path.suffix == ".gz" else data
     except (OSError, EOFError, zlib.error) as error:
         raise BadFile(f"{path}: cannot read it: {_reason(error)}") from None
+
+
+def read_text(path: Path) -> str:
+    try:
+        return decode_text(read_bytes(path))
+    except OSError as error:
+        raise BadFile(f"{path}: {error.strerror}") from None
 
 
 def write_bytes(path: Path, data: bytes) -> None:

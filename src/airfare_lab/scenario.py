@@ -11,7 +11,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType, field
 from airfare.model.ladder import Kbps, Ladder, check_ladder
 from airfare.model.stream import MAX_HOPS, MAX_NAME_BYTES, PROMISED_HOPS, Name
 from airfare.radio.routes import address_behind
-from airfare_lab.files import BadFile, read_bytes, write_bytes
+from airfare_lab.files import BadFile, read_text, write_bytes
 
 WARM_UP_S = 5.0
 """Relays are up for this long before time 0."""
@@ -172,7 +172,7 @@ class Scenario(Struct, frozen=True, kw_only=True):
 def load(path: Path) -> Scenario:
     """Raises BadFile."""
     try:
-        scenario = msgspec.json.decode(read_bytes(path), type=Scenario)
+        scenario = msgspec.json.decode(read_text(path), type=Scenario)
         check(scenario)
     except (msgspec.DecodeError, ValueError, RecursionError) as error:
         raise BadFile(f"{path}: {error}") from None

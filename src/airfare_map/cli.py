@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from airfare.errors import UserError
+from airfare.model.text import read_text
 
 app = typer.Typer()
 
@@ -83,7 +84,7 @@ def relay_url(address: str) -> str:
 
 def _read_token(path: Path) -> str:
     try:
-        token = path.read_text(errors="replace").strip()
+        token = read_text(path).strip()
     except OSError as error:
         raise UserError(f"cannot read {path}: {error.strerror}") from error
     if not (token.isascii() and token.isprintable()):

@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from airfare.errors import UserError
 from airfare.model.summary import Location
+from airfare.model.text import read_text
 
 NAME_FIELDS = "id", "label", "name", "node_id", "hostname"
 ADDRESS_FIELDS = "local_addresses", "addresses"
@@ -41,10 +42,10 @@ class Positions:
 def read_positions(path: Path) -> dict[str, Location]:
     """Each node's location, under every name and address that the file gives it."""
     try:
-        graph = msgspec.json.decode(path.read_text("utf-8-sig"), type=_Graph)
+        graph = msgspec.json.decode(read_text(path), type=_Graph)
     except OSError as error:
         raise UserError(f"cannot read {path}: {error.strerror}") from error
-    except (UnicodeError, msgspec.DecodeError, RecursionError) as error:
+    except (msgspec.DecodeError, RecursionError) as error:
         raise UserError(f"{path} is not a NetJSON NetworkGraph or a meshviewer file: {error}") from error
     locations: dict[str, Location] = {}
     for node in graph.nodes:

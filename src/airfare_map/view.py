@@ -43,6 +43,7 @@ class LinkView(Struct, frozen=True, omit_defaults=True):
     airtime: float = 0  # the share of the air that its own streams take
     price: float = 0
     plain: Plain = Plain.NO  # For a tail, `b` is no relay.
+    unknown: bool = False  # It shows no load, but an end that cannot be read may be sending on it.
 
 
 class StreamView(Struct, frozen=True, omit_defaults=True):
@@ -84,7 +85,7 @@ def view(now: float, directory: Directory, positions: Positions) -> View:
     return View(
         t=now,
         relays=[_relay(now, relay, healths[name], positions) for name, relay in directory.relays.items()],
-        links=[_link(a, b, reports, Health.DOWN in (healths[a], healths.get(b))) for (a, b), reports in ends.items()],
+        links=[_link(a, b, reports, (healths[a], healths.get(b, Health.UP))) for (a, b), reports in ends.items()],
         streams=[stream for name, relay in directory.relays.items() for stream in _streams(relay, healths[name])],
     )
 
@@ -124,17 +125,18 @@ def _aliases(relay: Relay) -> Iterator[str]:
     yield from map(host_of, relay.urls)
 
 
-def _link(a: str, b: str, reports: Sequence[tuple[LinkSummary, Health]], an_end_is_down: bool) -> LinkView:
+def _link(a: str, b: str, reports: Sequence[tuple[LinkSummary, Health]], ends: Sequence[Health]) -> LinkView:
     """An old summary shows that the link exists, and nothing more."""
     current = [link for link, health in reports if _current(health)]
     channel, plain = reports[0][0].channel, reports[0][0].plain
     capacity_kbps = min(link.capacity_kbps for link in current or [reports[0][0]])
-    if an_end_is_down or any(link.contact is Contact.SILENT or not link.capacity_kbps for link in current):
+    if Health.DOWN in ends or any(link.contact is Contact.SILENT or not link.capacity_kbps for link in current):
         return LinkView(a, b, channel, capacity_kbps, broken=True, plain=plain)
     load = max((link.load for link in current if link.load is not None), default=None)
     airtime = round(sum(link.reserved_kbps / link.capacity_kbps for link in current), 3)
     price = max((link.price for link in current), default=0)
-    return LinkView(a, b, channel, capacity_kbps, False, load, airtime, price, plain)
+    unknown = load is None and not all(map(_current, ends))
+    return LinkView(a, b, channel, capacity_kbps, False, load, airtime, price, plain, unknown)
 
 
 def _streams(relay: Relay, health: Health) -> Iterator[StreamView]:

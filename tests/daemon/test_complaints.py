@@ -33,3 +33,11 @@ def test_the_doctor_sees_a_relay_that_still_runs_at_its_old_address(tmp_path):
         config = home.folder / "relay.toml"
         config.write_text(config.read_text().replace("[api]", '[api]\nhost = "127.0.0.2"'))
         assert "it is running, but does not listen" in airfare("doctor", "--config", config).stdout
+
+
+def test_a_stall_that_follows_a_pause_of_the_home_has_lasted_since_that_began():
+    setbacks, stream = Setbacks(), Stream("film", "10.9.0.2", ((500, 50),), 0)
+    setbacks.note_pause(30)
+    setbacks.note_grant(stream, Grant("film", (1, 1), State.STALLED), was_paused=False)
+    setbacks.note_grant(stream, Grant("film", (1, 2), State.ACTIVE, 500), was_paused=True)
+    assert setbacks.last(bool).lasted_s >= 30

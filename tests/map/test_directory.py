@@ -275,3 +275,8 @@ def test_a_liars_inventions_still_count_against_it_after_the_map_has_restarted(m
     memory.load(restarted := Directory([]), tmp_path / "known")
     answer(restarted, 4, Summary("a", "1", links=(seen, *(replace(seen, to=f"new{n}") for n in range(5)))))
     assert {f"new{n}" for n in range(5)} <= restarted.relays.keys()
+
+
+def test_a_link_is_not_called_idle_if_one_of_its_ends_cannot_be_read():
+    fail(directory := chain(), "d", times=2, failure=Failure("It refuses the token.", running=True))
+    assert [link.unknown for link in view(3, directory, Positions(None)).links] == [False, False, True]

@@ -51,5 +51,5 @@ def test_a_byte_order_mark_is_skipped_and_another_encoding_is_named(tmp_path):
     (path := tmp_path / "map.json").write_text(text := json.dumps({"nodes": [NODES["NetJSON"]]}), "utf-8-sig")
     assert Positions(path).find(["mill"]) == Location(**HERE)
     path.write_text(text, "utf-16")
-    with pytest.raises(UserError, match="utf-8"):
+    with pytest.raises(UserError, match="UTF-8"):
         Positions(path)

@@ -12,6 +12,7 @@ from airfare.model.gate import LOWEST_PRIORITY
 from airfare.model.ladder import Ladder
 from airfare.model.stream import Name as StreamName
 from airfare.model.stream import Reply, Result, Stream
+from airfare.model.text import read_text
 from airfare.model.words import delivery_words, explanation_words, grant_words, reply_words
 
 if TYPE_CHECKING:
@@ -200,7 +201,7 @@ def _call(url: str, token: str | None, ask: Callable[["Client"], Awaitable[Answe
 def _read_ladder(text: str) -> Ladder:
     try:
         if Path(text).suffix == ".json":
-            ladder: Ladder = msgspec.json.decode(Path(text).read_bytes(), type=Ladder)
+            ladder: Ladder = msgspec.json.decode(read_text(Path(text)), type=Ladder)
         else:
             ladder = msgspec.convert([layer.split(":") for layer in text.split(",")], Ladder, strict=False)
     except (OSError, ValueError) as error:

@@ -160,7 +160,10 @@ def _daemon(config: Config) -> list[Finding]:
                 return [Finding(Level.FAIL, "relay", f"it is running, but does not listen at {config.api.url}", mend)]
         mend = "systemctl start airfare. If it stops again, `journalctl -u airfare` says why."
         return [Finding(Level.FAIL, "relay", "it is not running", mend)]
-    except (aiohttp.ClientError, TimeoutError, UnicodeError, msgspec.DecodeError):
+    except TimeoutError:
+        mend = "The relay may be paused, or short of processor time. If that lasts, run `systemctl restart airfare`."
+        return [Finding(Level.FAIL, "relay", f"what listens on api.port {config.api.port} does not answer", mend)]
+    except (aiohttp.ClientError, UnicodeError, msgspec.DecodeError):
         mend = "Reload the relay if its token has changed; otherwise another program has the port."
         return [Finding(Level.FAIL, "relay", f"what listens on api.port {config.api.port} gives no status", mend)]
     faults = [*_neighbours(status, config.radio.port), *_readiness(config, status), *_shaping(config, status)]

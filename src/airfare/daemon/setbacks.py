@@ -1,5 +1,6 @@
 """Remembers the last refusal, stall or preemption of the streams to each address, for as long as the relay runs."""
 
+import math
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -13,6 +14,7 @@ from airfare.model.households import Setback, SetbackKind
 from airfare.model.stream import Cause, Grant, State, Stream
 
 MAX_ADDRESSES = 8192
+WAKING_S = 2.0  # A stall that is reported this soon after a pause of the relay began with that pause.
 
 
 class Setbacks:
@@ -22,6 +24,11 @@ class Setbacks:
         self.since = time.monotonic()  # It has forgotten nothing that is later than this.
         self.counts: Counter[SetbackKind] = Counter()
         self.latest: dict[IPv4Address | IPv6Address, Setback] = {}  # the oldest first
+        self._paused_at = self._woke_at = -math.inf
+
+    def note_pause(self, lasted_s: float) -> None:
+        self._woke_at = time.monotonic()
+        self._paused_at = self._woke_at - lasted_s
 
     def note_refusal(self, stream: Stream, cause: Cause | None) -> None:
         self._note(stream, SetbackKind.REFUSAL, cause)
@@ -45,7 +52,9 @@ class Setbacks:
         self.counts[kind] += 1
         if address := address_of(stream.to):
             self.latest.pop(address, None)
-            self.latest[address] = Setback(kind, time.monotonic(), stream.name, cause and replace(cause, group=None))
+            now = time.monotonic()
+            at = self._paused_at if kind is SetbackKind.STALL and now < self._woke_at + WAKING_S else now
+            self.latest[address] = Setback(kind, at, stream.name, cause and replace(cause, group=None))
         if len(self.latest) > MAX_ADDRESSES:
             self.since = self.latest.pop(next(iter(self.latest))).at
 

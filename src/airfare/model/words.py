@@ -23,7 +23,7 @@ WHYS = {
     Why.FULL: "the base layers do not all fit",
     Why.LIMITED: "a group holds it to its layer",
     Why.UNREACHABLE: "its path is broken or silent",
-    Why.RESTARTED: "its home has restarted, and is finding its path again",
+    Why.RESTARTED: "its home has restarted or was paused, and is finding its path again",
     Why.CANCELLED: "it was stopped before it was admitted",
     Why.ABANDONED: "no sender was following it",
     Why.LOST: "its home lost a change with its disk, and no replica that has the change came back",

@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from airfare_lab import record
-from airfare_lab.files import BadFile, read_bytes
+from airfare_lab.files import BadFile, read_text
 from airfare_lab.scenario import Fault, Scenario, check
 
 
@@ -22,7 +22,7 @@ def join(parts: Sequence[Sequence[record.Line]]) -> list[record.Line]:
 
 def read_faults(path: Path, scenario: Scenario) -> list[Fault]:
     try:
-        faults = msgspec.json.decode(read_bytes(path), type=list[Fault])
+        faults = msgspec.json.decode(read_text(path), type=list[Fault])
         check(add_faults(scenario, [], faults)[0])
     except ValueError as error:
         raise BadFile(f"{path}: {error}") from None

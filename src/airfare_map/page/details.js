@@ -3,7 +3,7 @@
 import { plot } from "./chart.js";
 import { $, html, show } from "./dom.js";
 import { ask, hops } from "./mesh.js";
-import { GAP, TAIL_MARK, address, ago, count, destination, healthOf, linkLink, loadOf, loadMeter, mbps, medium, relayLink, stateOf, streamLink } from "./words.js";
+import { GAP, TAIL_MARK, address, ago, count, destination, healthOf, linkLink, loadOf, loadMeter, mbps, medium, priceOf, relayLink, stateOf, streamLink } from "./words.js";
 
 const MOST_ROWS = 12;
 const WHY_EVERY_MS = 4000; // each question crosses the stream's path and comes back
@@ -44,7 +44,7 @@ function remarks(relays, field) {
 function pathTable(mesh, path) {
   const hopRow = ([a, b]) => {
     const link = mesh.link(a, b);
-    return [html`<a href="${address("link", a, b)}">${a} → ${b.split(TAIL_MARK).at(-1)}</a>${link?.plain && " ◇"}`, link && loadOf(link), link?.price.toFixed(2)];
+    return [html`<a href="${address("link", a, b)}">${a} → ${b.split(TAIL_MARK).at(-1)}</a>${link?.plain && " ◇"}`, link && loadOf(link), link && priceOf(link)];
   };
   return path.length > 1 && html`<h3>Path</h3>${table(["hop", "load", "price"], hops(path).map(hopRow), Infinity)}
     ${mesh.linksOn(path).some(({ plain }) => plain) && html`<p class="soft">◇ Through routers with no relay, where nothing is guaranteed.</p>`}`;
@@ -81,7 +81,7 @@ class Overview {
         ${remarks(gates, "unmanaged")}`}
       ${unapplied.length > 0 && html`<h3>Settings not in force</h3>${remarks(unapplied, "unapplied")}`}
       <h3>Fullest links</h3>
-      ${table(["link", "load", "price"], links.slice(0, 6).map((link) => [linkLink(link.a, link.b), loadOf(link), link.price.toFixed(2)]))}
+      ${table(["link", "load", "price"], links.slice(0, 6).map((link) => [linkLink(link.a, link.b), loadOf(link), priceOf(link)]))}
       <h3>Versions</h3>${census("version", answered.map(({ version }) => version))}
       <h3>Fingerprints</h3>${census("keys, the signing one first", answered.map(({ keys }) => keys?.join(" ")), "key ")}
       ${census("common settings", answered.map(({ common }) => common), "settings ")}
@@ -131,7 +131,7 @@ class LinkPanel {
       ${this.extension.linkControls?.(link)}
       <h3>Its groups</h3>
       ${groups?.length ? table(["shaded on the map", "load", "price"], groups.map(groupRow), 8)
-        : html`<p class="soft">${groups ? "A link joins groups only while it carries a stream." : "Asking its relays…"}</p>`}
+        : html`<p class="soft">${link.unknown ? "They are unknown, because the map cannot read one of its relays." : groups ? "A link joins groups only while it carries a stream." : "Asking its relays…"}</p>`}
       <h3>Streams on it</h3>${streamTable(streams)}`);
   }
 }

@@ -112,7 +112,7 @@ export class MeshMap {
     tip.hidden = !relay && !link;
     this.#canvas.style.cursor = tip.hidden ? "" : "pointer";
     if (relay) tip.textContent = relay.health === "up" ? relay.id : `${relay.id} ${HEALTHS[relay.health]}`;
-    if (link) tip.textContent = `${link.a} – ${link.b}: ${link.broken ? "broken" : link.load === null ? "idle" : percent(link.load)}`;
+    if (link) tip.textContent = `${link.a} – ${link.b}: ${link.broken ? "broken" : link.unknown ? "unknown" : link.load === null ? "idle" : percent(link.load)}`;
     if (event) Object.assign(tip.style, { left: `${event.offsetX}px`, top: `${event.offsetY}px` });
   }
 

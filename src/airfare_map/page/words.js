@@ -37,7 +37,9 @@ export const meter = (share, kind = "") =>
 
 export const loadMeter = (load) => (load === null ? "idle" : html`${percent(load)} ${meter(load, band(load))}`);
 
-export const loadOf = (link) => (link.broken ? html`<span class="bad">broken</span>` : loadMeter(link.load));
+export const loadOf = (link) => (link.broken ? html`<span class="bad">broken</span>` : link.unknown ? "unknown" : loadMeter(link.load));
+
+export const priceOf = (link) => (link.unknown ? "unknown" : link.price.toFixed(2));
 
 export const healthOf = ({ health }) => html`<span class="${health}">${HEALTHS[health]}</span>`;
 
