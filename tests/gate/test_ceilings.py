@@ -10,7 +10,10 @@ from tests.radio.linux.roofs import udp_socket, wait
 
 pytestmark = pytest.mark.realtime
 
-FILE = "name,prefixes,ceiling,weight,upload ceiling\nRoof,10.64.7.0/24,0.1,,0.1\nFarm,10.64.8.0/24,1000,,\n"
+FILE = """name,prefixes,ceiling,weight,upload ceiling
+Roof,10.64.7.0/24 fd64:0:0:700::/56 10.65.0.1 fd65::1,0.1,,0.1
+Farm,10.64.8.0/24,1000,,
+"""
 SENT, PACKET_BYTES = 2000, 1400
 
 
@@ -65,15 +68,12 @@ def test_one_ceiling_covers_two_prefixes_that_leave_by_two_interfaces(roofs):
     assert 1000 < passed < most_packets(5000, seconds)
 
 
-MARKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a packet has room for two of the three values")
-
-
 @pytest.mark.parametrize(
     ("hook", "rule"),
     [
         ("forward", "meta priority set 100:10"),
         ("postrouting", "meta priority set 1:10"),
-        pytest.param("forward", "meta priority set 1:10 meta mark set 7", marks=MARKED),
+        ("forward", "meta priority set 1:10 meta mark set 7"),
     ],
 )
 def test_a_class_that_the_firewall_chooses_lifts_no_ceiling(roofs, hook, rule):
@@ -83,3 +83,4 @@ def test_a_class_that_the_firewall_chooses_lifts_no_ceiling(roofs, hook, rule):
     roofs["a"].namespace.feed("nft -f -", [own])
     passed, seconds = flood(roofs, roofs.household("a", "198.51.100.0/24")[0], "10.64.7.2")
     assert 300 < passed < most_packets(100, seconds)
+    roofs.namespace().feed("nft -f -", [roofs["a"].namespace.run("nft list ruleset")])

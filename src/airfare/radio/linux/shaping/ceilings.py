@@ -4,7 +4,7 @@ A class holds a household to its ceiling without loss, but only on one interface
 So all of its packets also draw on one token bucket. That is never empty while they all pass one class.
 
 The household's bucket is named by the packet's firewall mark, which is cleared again at once. A packet that already
-has a mark is held by its class alone.
+has a mark draws on a bucket for its own prefix instead.
 """
 
 import math
@@ -32,22 +32,36 @@ class Ceilings:
     def __init__(self) -> None:
         self._marks: dict[tuple[str, int, int], Tracked[str, str]] = {}  # by side, and the shape of the prefix
         self._steps: dict[int, Chain] = {}
+        self._verdicts: dict[tuple[str, int, int], Tracked[str, str]] = {}  # like `_marks`, for packets that have one
+        self._by_prefix: dict[str, Chain] = {}  # the chains that those lead to
 
     def put(self, household: ListedHousehold, number: int) -> None:
         self.remove(household)
         for place, side in enumerate(SIDES):
             if kbps := household.ceiling(uploads=side == "saddr"):
                 if (step := round(math.log(kbps, RATE_STEP))) not in self._steps:
-                    self._steps[step] = _policing(RATE_STEP**step)
+                    self._steps[step] = Chain(
+                        [f"update @buckets {{ meta mark {_is_over(step)} }} drop", "goto unmarking"]
+                    )
                 mark = f"{step << _STEP_AT | place << _SIDE_AT | number % 2**_SIDE_AT:#x}"
                 for prefix in household.prefixes:
                     self._marks.setdefault((side, *shape_of(prefix)), Tracked())[first_address(prefix)] = mark
+                    self._put_prefix(side, prefix, step)
+
+    def _put_prefix(self, side: str, prefix: str, step: int) -> None:
+        """A bucket keeps the rate that it was made with, so the step is a part of its key."""
+        version, length = shape_of(prefix)
+        if (chain := f"ceiling{step}_{side}{version}_{length}") not in self._by_prefix:
+            key = f"jhash {masked(side, version, length)} mod {2**32 - 1} seed {2 * step + SIDES.index(side) + 1}"
+            self._by_prefix[chain] = Chain([f"update @prefix_buckets {{ {key} {_is_over(step)} }} drop"])
+        self._verdicts.setdefault((side, version, length), Tracked())[first_address(prefix)] = f"jump {chain}"
 
     def remove(self, household: ListedHousehold) -> None:
         for prefix in household.prefixes:
             for side in SIDES:
                 if marks := self._marks.get((side, *shape_of(prefix))):
                     marks.pop(first_address(prefix), None)
+                    self._verdicts[side, *shape_of(prefix)].pop(first_address(prefix), None)
 
     def rules(self) -> Ruleset:
         """They go in the lease's table. On this router's own LANs, only what comes from the internet counts."""
@@ -61,29 +75,34 @@ class Ceilings:
             sets[name := f"ceiling_{side}{version}_{length}"] = NamedSet(f"type ipv{version}_addr : mark;", marks)
             lookups[side].append(f"meta mark set {masked(side, version, length)} map @{name} jump by_ceiling")
             from_a_household.append(f"meta mark set {masked('saddr', version, length)} map @{name} goto unmarking")
+        sets["prefix_buckets"] = fleeting_set("typeof numgen inc mod 2", REST_MS)  # any 32-bit integer
+        marked: dict[str, list[str]] = {side: [] for side in SIDES}
+        for (side, version, length), jumps in sorted(self._verdicts.items()):
+            sets[name := f"marked_{side}{version}_{length}"] = NamedSet(f"type ipv{version}_addr : verdict;", jumps)
+            marked[side].append(f"{masked(side, version, length)} vmap @{name}")
         classes = HOUSEHOLDS, range(FRESH_LANES.start, PLANS.stop)
         summing = [
-            "meta mark != 0 accept",
             f"meta nfproto != @{lease.SET} accept",
             f"meta length <= {SMALL_BYTES} accept",
             f"oifname != {MESH} goto to_a_lan",
             *(f"meta priority {class_span(each)} goto both_ceilings" for each in classes),
             f"meta priority {ticket_span(OPERATORS_CLASSES)} {NOT_OUR_CLASS} goto both_ceilings",
         ]
-        exempt = [f"iifname {MESH}", FROM_HERE]
+        exempt = ["meta mark != 0", f"iifname {MESH}", FROM_HERE]
         exempt += [f"{header} saddr {braced(prefixes)}" for header, prefixes in PRIVATE.items()]
         chains = {
             "summing": Chain(summing, f"postrouting priority {HOOK_PRIORITY + 5}"),
             "to_a_lan": Chain([*(f"{each} accept" for each in exempt), "goto from_the_internet"]),
             "from_the_internet": Chain(from_a_household + lookups["daddr"]),
-            "both_ceilings": Chain(lookups["saddr"] + lookups["daddr"]),
+            "both_ceilings": Chain(["meta mark != 0 goto marked", *lookups["saddr"], *lookups["daddr"]]),
+            "marked": Chain(marked["saddr"] + marked["daddr"]),
             "by_ceiling": Chain([f"meta mark & {2**32 - 2**_STEP_AT:#x} vmap @ceilings", "goto unmarking"]),
             "unmarking": Chain(["meta mark set 0"]),
         }
-        return Ruleset(chains | {f"ceiling{step}": chain for step, chain in self._steps.items()}, sets)
+        chains |= {f"ceiling{step}": chain for step, chain in self._steps.items()}
+        return Ruleset(chains | self._by_prefix, sets)
 
 
-def _policing(kbps: float) -> Chain:
-    rate = round(kbps * HEADERS * 125)
-    is_over = f"limit rate over {rate} bytes/second burst {BURST_BYTES + round(QUEUED_S * rate)} bytes"
-    return Chain([f"update @buckets {{ meta mark {is_over} }} drop", "goto unmarking"])
+def _is_over(step: int) -> str:
+    rate = round(RATE_STEP**step * HEADERS * 125)
+    return f"limit rate over {rate} bytes/second burst {BURST_BYTES + round(QUEUED_S * rate)} bytes"
