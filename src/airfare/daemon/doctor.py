@@ -247,6 +247,7 @@ def _shaping(config: Config, status: RelayStatus) -> Iterator[Finding]:
         return
     if not status.shapes:
         mend = "Restart it if observe_only has changed. Otherwise its log says why: it needs nft and CAP_NET_ADMIN."
+        mend += " Flow offloading must be off."
         yield Finding(Level.WARN, "relay", "it is not shaping streams to their grants", mend)
 
 

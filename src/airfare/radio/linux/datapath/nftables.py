@@ -14,13 +14,14 @@ _BEGIN, _END = 16, 17
 _GET_TABLE, _DELETE_TABLE, _GET_CHAIN, _GET_RULE, _ADD_ELEMENTS, _GET_ELEMENTS, _DELETE_ELEMENTS = (
     _SUBSYSTEM << 8 | each for each in (1, 2, 4, 7, 12, 13, 14)
 )
-_NEW_GENERATION = _SUBSYSTEM << 8 | 15
+_NEW_GENERATION, _GET_FLOWTABLE = _SUBSYSTEM << 8 | 15, _SUBSYSTEM << 8 | 23
 _NEWS_GROUP = 7  # NFNLGRP_NFTABLES
 _KIND_AT = 4  # in a message's header
 _FAMILY = struct.Struct(">BxH")  # the table's family, and the subsystem of a transaction
 _FAMILIES = {"inet": 1, "netdev": 5}
 _TABLE, _SET, _RULES_CHAIN, _ELEMENTS, _CHAINS_NAME, _CHAINS_HOOK = 1, 2, 2, 3, 3, 4
 _HOOKS_DEVICE, _HOOKS_DEVICES = 3, 4
+_FLOWTABLES_HOOK, _FLOWTABLES_DEVICES = 3, 3
 _ELEMENTS_AT_ONCE = 256  # An attribute holds 64 kB.
 
 
@@ -57,8 +58,7 @@ class TableRequests:
     def hooked_devices(self, netlink: Netlink, chain: str) -> set[str]:
         found = attributes(netlink.get(_GET_CHAIN, self._table + text(_CHAINS_NAME, chain))[_FAMILY.size :])
         hook = attributes(found.get(_CHAINS_HOOK, b""))
-        names = hook.get(_HOOKS_DEVICE, b""), *listed(hook.get(_HOOKS_DEVICES, b""))
-        return {name.rstrip(b"\0").decode(errors="replace") for name in names if name}
+        return _texts([hook.get(_HOOKS_DEVICE, b""), *listed(hook.get(_HOOKS_DEVICES, b""))])
 
     def read_elements(self, netlink: Netlink, set_name: str) -> list[Element]:
         replies = netlink.dump(_GET_ELEMENTS, self._table + text(_SET, set_name))
@@ -75,6 +75,17 @@ class TableRequests:
         for at in range(0, len(elements), _ELEMENTS_AT_ONCE):
             some = b"".join(elements[at : at + _ELEMENTS_AT_ONCE])
             yield self._table + text(_SET, set_name) + nested(_ELEMENTS, some)
+
+
+def offloaded_devices(netlink: Netlink) -> set[str]:
+    """Those of every table's flowtables, whose connections skip all chains after their first packets."""
+    flowtables = (attributes(reply[_FAMILY.size :]) for reply in netlink.dump(_GET_FLOWTABLE, _FAMILY.pack(0, 0)))
+    hooks = (attributes(each.get(_FLOWTABLES_HOOK, b"")) for each in flowtables)
+    return _texts([name for hook in hooks for name in listed(hook.get(_FLOWTABLES_DEVICES, b""))])
+
+
+def _texts(names: Sequence[bytes]) -> set[str]:
+    return {name.rstrip(b"\0").decode(errors="replace") for name in names if name}
 
 
 def news_of_rules() -> socket.socket:
