@@ -125,6 +125,23 @@ def test_a_request_is_a_pause_unless_it_follows_straight_on_from_a_long_answer(p
     play(HOUSEHOLD.pool, story)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a download's next piece is asked for as soon")
+def test_a_player_that_rests_for_a_tenth_of_a_second_pauses(play):
+    async def story(bench, enforcer, table):
+        await draw_for_longer_than_a_page()
+        with bench.here.entered(), socket.create_server(("", PORT)) as listener:
+            with bench.there.entered():
+                client = socket.create_connection(("10.0.0.1", PORT), timeout=10)
+            with client, listener.accept()[0] as server:
+                pauses = []
+                for _ in range(20):
+                    pauses.append(await pauses_after(table, client, server, answer_bytes=[100_000]))
+                    await asyncio.sleep(0.1)
+        assert len(set(pauses)) == len(pauses)
+
+    play(HOUSEHOLD.pool, story)
+
+
 async def pauses_after(table, client, server, answer_bytes):
     for size in answer_bytes:
         client.sendall(b"GET")

@@ -1,18 +1,32 @@
 """The routers' open bugs that have no place beside a passing test. See docs/known-issues.md."""
 
+import asyncio
+import contextlib
+from types import SimpleNamespace
+
 import pytest
 
+from airfare.gate.household import HouseholdUsage
+from airfare.gate.settings import GateSettings
+from airfare.model.stream import Grant, State, Stream
+from airfare.protocol.constants import MAX_LENDING_GROUPS
 from airfare.radio.capacity.estimator import LENT_CUTS
 from airfare.radio.capacity.health import Strain
 from airfare.radio.capacity.pressure import Pressure
 from airfare.radio.linux.datapath.detour import lease_of
 from airfare.radio.linux.datapath.htb import ByteFifo
+from airfare.radio.linux.datapath.tracked import Tracked
+from airfare.radio.linux.loans import LoanSchedule
 from airfare.radio.linux.shaping.classes import OPEN, PLANS, STREAMS, Classes, Shaper, class_id
-from airfare.radio.linux.shaping.lending import Loans
+from airfare.radio.linux.shaping.entrances import THIS_MACHINE
+from airfare.radio.linux.shaping.lending import Lender, Loans, Use
+from airfare.radio.linux.shaping.limits import Limits
 from airfare.radio.linux.shaping.throttle import Throttle
 from tests.gate.test_firewall import send_ten
-from tests.radio.linux.roofs import at_the_top
-from tests.radio.linux.test_enforcer import applied, bench, matched
+from tests.radio.linux.roofs import at_the_top, udp_socket
+from tests.radio.linux.test_drops import wall
+from tests.radio.linux.test_enforcer import LADDER, PORT, V4, applied, bench, matched
+from tests.radio.linux.test_lending import FIRST, HUNGRY, LAST, borrower, ceilings
 
 __all__ = ["bench"]
 
@@ -77,3 +91,116 @@ def test_other_traffic_gives_up_no_more_than_a_borrower_when_the_air_queues():
     throttle.note(Pressure.CONGESTED, 20_000)
     throttle.step(0, 10_000)
     assert throttle.kbps >= LENT_CUTS[Strain.CONGESTED] * 10_000
+
+
+def granted_flows(to, asked_from, mac):
+    limits = Limits()
+    limits.grant(
+        Stream("news", to, LADDER, 0, port=PORT, asked_from=asked_from), Grant("news", (1, 1), State.ACTIVE, 500)
+    )
+    limits.note_entrances({asked_from: "lan"}, {asked_from: mac})
+    return [flow for flow, rule in limits.plan().rules.items() if rule.number]
+
+
+@open_bug("neither its address nor its MAC address is known")
+def test_an_ipv6_sender_behind_a_router_has_its_grant_to_itself():
+    assert all(flow.source or flow.mac for flow in granted_flows("fd00::2", "fd64::2", b""))
+
+
+@open_bug("such a proxy looks like the sender")
+def test_a_start_through_a_proxy_that_names_no_client_is_not_tied_to_the_proxys_packets():
+    assert all(flow.entrance != THIS_MACHINE for flow in granted_flows(V4, "127.0.0.1", b""))
+
+
+@pytest.mark.realtime
+@open_bug("its packets have no mark until they have passed the firewall")
+def test_a_home_notices_that_its_firewall_drops_a_stream_with_a_match(bench):
+    async def story(enforcer):
+        enforcer.resume([matched("film", 4000, protocol="udp", destination_port=PORT)])
+        await applied(enforcer)
+        with udp_socket(bench.here, V4) as out:
+            for _ in range(10):
+                with contextlib.suppress(PermissionError):
+                    out.sendto(bytes(1200), (V4, PORT))
+        await enforcer.drops.read()
+        assert enforcer.drops
+
+    wall(bench.here, "output priority 0", f"udp dport {PORT} drop")
+    bench.run(story)
+
+
+@pytest.mark.realtime
+@open_bug("a full queue drops single fragments")
+def test_a_sender_far_over_its_grant_loses_only_whole_datagrams(bench):
+    async def story(enforcer):
+        enforcer.resume([matched("camera", 1000, protocol="udp", destination_port=PORT)])
+        await applied(enforcer)
+        with udp_socket(bench.here, V4) as out, udp_socket(bench.there, V4) as sink:
+            sink.bind((V4, PORT))
+            whole_bytes = 0
+            for _ in range(100):  # However late a burst comes, it overflows the queue.
+                for _ in range(10):
+                    out.sendto(bytes(10_000), (V4, PORT))
+                await asyncio.sleep(0.015)
+                with contextlib.suppress(BlockingIOError):
+                    whole_bytes += len(sink.recv(10_000))
+        assert whole_bytes > 0.85 * bench.sent_bytes(class_id(STREAMS.start))
+
+    bench.run(story)
+
+
+@pytest.mark.realtime
+@pytest.mark.parametrize("part", ["queue", "value"])
+@open_bug("the checks read only classes and keys")
+def test_a_streams_queue_or_its_value_in_a_map_is_put_back(bench, part):
+    def state():
+        return bench.here.run("tc qdisc show dev mesh0", "nft list table inet airfare")
+
+    async def story(enforcer):
+        enforcer.resume([matched("film", 1000)])
+        await applied(enforcer)
+        if part == "queue":
+            bench.here.run(f"tc qdisc replace dev mesh0 parent {class_id(STREAMS.start)} handle 7777: pfifo")
+        else:
+            place = f"element inet airfare shaped_{state().split('map shaped_')[1].split()[0]}"
+            bench.here.feed("nft -f -", [f"delete {place} {{ {V4} }}", f"add {place} {{ {V4} : 7777:1 }}"])
+        await enforcer._check_queues(), await enforcer._check_tables(), await applied(enforcer)
+        assert "7777:" not in state()
+
+    bench.run(story)
+
+
+@open_bug("a film's last reading stands for its next")
+def test_a_download_has_the_airtime_of_a_film_that_has_just_finished_a_segment():
+    film, download = borrower(4000, FIRST, g=10), borrower(1000, LAST, g=10)
+    assert ceilings((film, Use(3000, queued=False)), (download, HUNGRY))[1] == pytest.approx(5000)
+
+
+@open_bug("a stream's report names only its fullest groups, so its rise in another looks like a handover")
+def test_the_airtime_of_a_rising_stream_with_many_groups_is_not_lent_too():
+    lender, groups = Lender(), dict.fromkeys("ABCDEFGHIJ"[:MAX_LENDING_GROUPS], 10)
+    for now, (far_kbps, spare) in enumerate([(1000, 0.7), (7000, 0.1)]):
+        borrowers = {0: borrower(1000, LAST, spare, lendable=0.9, g=10), 1: borrower(far_kbps, LAST, **groups)}
+        lender.note(now, dict.fromkeys(borrowers, HUNGRY))
+        near_kbps = lender.lend(now, borrowers).streams[0].ceiling_kbps
+    assert near_kbps + far_kbps < 9001
+
+
+@open_bug("among many borrowers, loans are worked out less often")
+def test_a_new_film_among_hundreds_has_a_loan_at_once(monkeypatch):
+    monkeypatch.setattr("airfare.radio.linux.loans.time", SimpleNamespace(monotonic=lambda: 0))
+    schedule = LoanSchedule([], borrowers := Tracked())
+    borrowers.update({number: borrower(500, FIRST, g=1000) for number in STREAMS[1:500]})
+    schedule.loans()
+    borrowers[STREAMS.start] = borrower(500, FIRST, g=1000)
+    assert STREAMS.start in schedule.loans().streams
+
+
+@pytest.mark.parametrize("seconds", [5, 60])
+@open_bug("a player needs room to climb, and the gate cannot tell whether it wants to")
+def test_a_households_stream_reserves_at_most_twice_its_use(seconds):
+    usage = HouseholdUsage(0, GateSettings())
+    usage.granted_kbps = 8000
+    for second in range(1, seconds + 1):
+        usage.sample(second, 125 * 1000, paused=True)
+    assert usage.terms().ladder[-1][0] <= 2000
