@@ -394,6 +394,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [Damaged films in more formats were published, and AV1 was refused](more-damaged-films-were-published.md)
 - [NAT of a source port passed for a firewall's drop](nat-passed-for-a-firewalls-drop.md)
 - [Neighbours swamped a starved relay until it fell silent](neighbours-swamped-a-starved-relay.md)
+- [New stamps raised a stream's price, and it gave up a layer](new-stamps-raised-a-price.md)
 - [A home that was killed just after it gained neighbours waited for a dead one](new-voters-had-no-vote.md)
 - [A rival was raised too soon when the news of a restart was held up](news-of-a-restart-was-held-up.md)
 - [nginx held a follower's grants back](nginx-held-grants-back.md)

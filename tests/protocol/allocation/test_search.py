@@ -1,5 +1,6 @@
 """What a steward gives out in still air, against an exact solver."""
 
+from dataclasses import replace
 from itertools import accumulate, pairwise
 from random import Random
 from string import ascii_letters
@@ -45,3 +46,18 @@ def share_of_optimum(rng, streams, hops):
 @pytest.mark.parametrize(("streams", "hops"), [(2, 1), (6, 3), (20, 1), (20, 12), (60, 20)])
 def test_layers_of_any_shape_fit_and_are_close_to_the_optimum(streams, hops):
     assert min(share_of_optimum(Random(seed), streams, hops) for seed in range(10)) > 0.98
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_path_that_leaves_the_books_for_an_instant_while_its_stamps_change_keeps_its_layers(seed):
+    rng, bench = Random(seed), Bench()
+    bench.link("ab", 6000)
+    paths = [bench.start("ab", draw_ladder(rng)) for _ in range(3)]
+    bench.run(30)
+    for old in paths:
+        new, layers = replace(old, reserved=0), old.sending
+        bench.stop(old)
+        bench.change(new)
+        for _ in range(10):
+            bench.run(0.1)
+            assert new.sending == layers

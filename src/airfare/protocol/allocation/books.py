@@ -284,6 +284,12 @@ class Path:
             and self.uncleared_since == math.inf
         )
 
+    def take_over_from(self, part: Path) -> None:
+        """New stamps put a flow in the books anew. It must keep its price, or its sender would give up layers."""
+        self.highest_price = min(self.highest_price, part.highest_price)
+        if part.agreed:
+            self.agreed, self.is_held_back = part.agreed, part.is_held_back
+
     def forget_search(self) -> None:
         self.tolls, self.proposed = (), 0
         if not (self.agreed or self.is_inherited):

@@ -30,6 +30,7 @@ class Zone:
         self._has_new_costs = False
         self._order: list[Link] = []  # the links, by their positions in masks
         self._conflicts: list[int] = []
+        self._last_removed: Path | None = None  # A path that loses its lead comes back at once, as leftovers.
         self._unlisted: list[int] = []  # the positions of the owned links that have too many groups to list
 
     def set_hearing(self, relay: int, heard: frozenset[int], changed_at: float) -> None:
@@ -64,6 +65,9 @@ class Zone:
         if path is None:
             stream = self._streams.setdefault(facts.terms.stream, Stream())
             path = self.paths[facts] = Path(facts, stream, self._route(links), self.clock.now)
+            for part in (self._last_removed, *stream.paths):
+                if part and part.facts.terms is facts.terms:
+                    path.take_over_from(part)
             stream.paths.append(path)
             self._enter(path)
         elif links != path.route.links:
@@ -81,7 +85,7 @@ class Zone:
         return path
 
     def remove_path(self, path: Path) -> None:
-        del self.paths[path.facts]
+        self._last_removed = self.paths.pop(path.facts)
         self.changed.pop(path, None)
         self._leave(path)
         path.stream.paths.remove(path)
@@ -106,6 +110,7 @@ class Zone:
 
     def weigh(self) -> None:
         """Brings the groups' loads and the routes' shares up to date."""
+        self._last_removed = None
         if self._has_new_costs:
             self._has_new_costs = False
             for route in self.routes.values():
