@@ -547,6 +547,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A home waited twice for dead replicas](waiting-twice-for-dead-replicas.md)
 - [`airfare stream watch` exited with 2 for an unknown stream](watching-an-unknown-stream-exited-with-2.md)
 - [A web page could follow a stream](web-page-follows-a-stream.md)
+- [What is left of admission, overloads and late starts](what-is-left-of-admission-and-overloads.md)
 - [What only a redirect knows of](what-only-a-redirect-knows.md)
 - [Three wrong answers that waiting mends, and what that costs](what-waiting-would-cost.md)
 - [`why` vouched for hours in which the relay was off](why-after-a-clock-step.md)
