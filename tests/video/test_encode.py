@@ -325,9 +325,10 @@ def test_the_films_own_tracks_are_chosen_although_others_come_first(tmp_path, na
     assert (source.picture, source.sound) == tracks
 
 
-def test_a_cameras_film_with_raw_sound_is_refused_only_if_it_has_a_hole(tmp_path):
-    codecs = "-c:v", "libx264", "-c:a", "pcm_s16le", "-movflags", "faststart"
-    ffmpeg.run([*FLASH, *BEEP, *codecs, str(video := tmp_path / "camera.mov")])
+@pytest.mark.parametrize(("name", "codec"), [("camera.mov", "libx264"), ("camera.mxf", "mpeg2video")])
+def test_a_cameras_film_with_raw_sound_is_refused_only_if_it_has_a_hole(tmp_path, name, codec):
+    codecs = "-c:v", codec, "-c:a", "pcm_s16le", "-ar", "48000", "-movflags", "faststart"
+    ffmpeg.run([*FLASH, *BEEP, *codecs, str(video := tmp_path / name)])
     assert probe(video).sound == 1
     content = bytearray(video.read_bytes())
     content[200_000:265_536] = bytes(65_536)

@@ -80,3 +80,12 @@ async def test_a_servers_segment_belongs_to_the_title_that_listed_it_whatever_it
         asked.clear()
         assert f"mb={kbps}" in (await player.head(f"/films/{resumed}")).headers["CMSD-Dynamic"]
     assert asked == [f"/films/{resumed}"]
+
+
+@pytest.mark.xfail(strict=True, reason="A ladder.json does not say which title it was measured for.")
+@in_a_loop
+async def test_a_light_title_is_not_booked_with_the_measured_ladder_of_another_in_its_folder(tmp_path):
+    write_one_rendition(folder := tmp_path / "films", 1_540_000)
+    (folder / "ladder.json").write_text("[[2000, 80]]")
+    (folder / "cartoon.mpd").write_text((folder / "manifest.mpd").read_text().replace("1540000", "340000"))
+    assert (await Catalogue(Folder(folder)).title("/cartoon.mpd", {})).ladder[0][0] == 500

@@ -165,7 +165,11 @@ def _is_damaged(
     path: Path, format_name: str, streams: Sequence[dict[str, Any]], listed: Sequence[Packet], complaints: str
 ) -> bool:
     has_raw_track = any(each.get("codec_name", "").startswith(RAW_CODECS) for each in streams)
-    may_have_hole = format_name in UNSTEADY_FORMATS or (complaints and not has_raw_track)
+    counts = Counter(each.stream for each in listed)
+    lacks_pictures = format_name == "mxf" and any(  # Its unit of time is one picture.
+        counts[each["index"]] < each.get("duration_ts", 0) for each in _of_kind("video", streams)
+    )
+    may_have_hole = format_name in UNSTEADY_FORMATS or lacks_pictures or (complaints and not has_raw_track)
     positions = [each.position for each in listed if each.position >= 0] or [0]
     if may_have_hole and damage.has_hole(path, min(positions), max(positions)):
         return True
