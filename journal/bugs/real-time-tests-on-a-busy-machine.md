@@ -32,4 +32,16 @@ After both mends, all 722 real-time cases passed or failed as expected beside 45
 **Third cause: a download that was not greedy.** The test of weights at a later hop gave 3.4 for 3 in 2 of 50 runs with pauses, and 2.98 to 3.01 in the others.
 In both failures the shares were exact until one connection's TCP, which had left a hole unrepaired for 3 s, filled its window of 2 MB and idled for half a second. Why it left the hole is not known. Each household now has two connections, with the same limit.
 
-**Still failing under busy loops and pauses of 300 ms, and not traced.** The test of a claimed capacity could not send its flood fast enough (2 of 2). `why` in a lane gave 5,689 for 6,180 (1 of 1). The valley lacked its last four base packets (1 of 2).
+## Three more, under busy loops and pauses of 300 ms
+
+No limit has changed in these either.
+
+**The flood was too slow** (6 of 6). Its thread needs 2.2 s of a processor for 6 s of flood, and the scheduler's counters showed it waiting for 6.4 s. It now has the highest priority, as the valley's senders have, and sends 57 of its 59 Mbps.
+
+At full strength, the test then lost base packets in 5 of 34 noisy runs, one of them in 8 at `8b693ecc`, and in none of 8 quiet ones. In the three that were traced, a throttle's last cut had ended just under what fits, and its rise of 4% a second overflowed the queue after 2.3 to 3.7 s.
+A throttle now holds for 2 s of use after a cut, which costs downloads 2 s of their climb. None of 12 runs then lost a packet. But those ran three at once on three busy cores, where late relays cut too often, and in three the flood got less than the test asks. A longer flood still overflows a queue of 0.1 s now and then, since a throttle finds the limit only by passing it.
+
+**`why` in a lane** gave 5,689 for 6,180 once. That is 8% of its 2.7 s, or one pause of the test's own sender, so `why` was probably right. The flood now waits a second in a kernel queue at its source, which sends on through a pause. 6 of 6 passed.
+
+**The valley** gave 3,350 for 4,000, which fits a pause of its senders at the window's end. It now takes the first window in which no sender was 80 ms late.
+Its four missing base packets did not recur. The faded link's full queue holds 1.2 s, and the test waited 1 s, so they may only have been late. It now waits until a later packet has arrived.

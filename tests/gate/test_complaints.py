@@ -90,12 +90,16 @@ def test_why_gives_a_households_rate_its_bottleneck_and_its_last_refusal_or_stal
 def test_why_does_not_count_the_part_of_a_flood_that_is_dropped(roofs, plan, mbps):
     roofs.wire("a", "b", "mbps = 6")
     internet, _ = roofs.household("a", "198.51.100.0/24")
+    internet.run("tc qdisc add dev eth0 root tbf rate 12420kbit burst 30000 limit 10000000")
     end = household(roofs, "ab", 7)
     list_households(roofs["a"], HEAD + plan)
     roofs.start()
 
     async def story(client):
-        flooding = asyncio.create_task(roofs.traffic(internet, *end).play(((12_000, 0),), lambda: 12_000))
+        flood = roofs.traffic(internet, *end)
+        for _ in range(1250):  # With a second's packets in hand, the kernel floods on while this process is late.
+            flood.send(0)
+        flooding = asyncio.create_task(flood.play(((12_000, 0),), lambda: 12_000))
         await asyncio.sleep(3)
         assert (await client.why_household("10.64.7.2")).kbps == pytest.approx(1030 * mbps, rel=0.07)
         flooding.cancel()

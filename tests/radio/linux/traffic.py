@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import os
 import socket
 import struct
 import threading
@@ -21,6 +22,7 @@ _TCP_BUFFER_BYTES = 2_000_000  # At 20 Mbps, the kernel goes on for over a secon
 _TIMEVAL = struct.Struct("ll")
 FRAME_BYTES = 1514
 LATE_TIMER_S = 0.02
+LATE_SENDER_S = 0.08
 
 
 def token_bucket(kbps, queue_bytes):
@@ -32,6 +34,19 @@ def token_bucket(kbps, queue_bytes):
     rate, least = round(kbps * FRAME_BYTES / 1472), 4500
     burst = max(least, round(125 * rate * LATE_TIMER_S))
     return f"tbf rate {rate}kbit burst {burst}", queue_bytes - (burst - least)
+
+
+@contextlib.contextmanager
+def ahead_of_other_work():
+    """Gives this thread the highest priority. The threads and processes that it starts do not inherit that."""
+    nice, parameters = os.getpriority(os.PRIO_PROCESS, 0), os.sched_param(0)
+    with contextlib.suppress(PermissionError):
+        os.sched_setscheduler(0, os.SCHED_OTHER | os.SCHED_RESET_ON_FORK, parameters)
+        os.setpriority(os.PRIO_PROCESS, 0, -20)
+    yield
+    with contextlib.suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, 0, nice)
+        os.sched_setscheduler(0, os.SCHED_OTHER, parameters)
 
 
 async def until(condition, what, patience_s=30):
@@ -57,6 +72,7 @@ class Traffic:
         self._in.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMP, 1)
         self._in.bind(self._to)
         self.sent = Counter()  # by layer
+        self.played_at = self.punctual_since = time.time()  # of `play`
         self._sent_at = {}  # by layer and number
         self._arrivals = []  # wall time by the kernel's stamp, layer, number
 
@@ -79,12 +95,15 @@ class Traffic:
                 while owed[layer] >= PAYLOAD_BYTES:
                     owed[layer] -= PAYLOAD_BYTES
                     self.send(layer, marked_as=marked_as)
-            last = now
+            last, before, self.played_at = now, self.played_at, time.time()
+            if self.played_at - before > LATE_SENDER_S:
+                self.punctual_since = self.played_at
             self.arrivals()
 
     async def flood(self, kbps, seconds):
         """Sends every packet that is due, however late. It has a thread, so that it holds up no other stream."""
 
+        @ahead_of_other_work()  # It needs half a core.
         def send_all():
             began_at, packets_per_s = time.monotonic(), kbps * 125 / PAYLOAD_BYTES
             for number in range(round(packets_per_s * seconds)):
@@ -108,6 +127,10 @@ class Traffic:
 
     def lost(self, layer, numbers):
         return set(numbers) - {number for _, of, number in self.arrivals() if of == layer}
+
+    def has_passed(self, layer, number):
+        """Whether that packet or a later one has arrived, so that no earlier one is still queued."""
+        return any(of == layer and its_number >= number for _, of, its_number in reversed(self.arrivals()))
 
     def delays_s(self, layer, numbers):
         """Infinite for a packet that was lost."""
