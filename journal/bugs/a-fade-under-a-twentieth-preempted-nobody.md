@@ -35,7 +35,7 @@ Each row is one run on real relays, of a link of 20 Mbps under one stream of 500
 | fade, queue | with witnesses alone | with trains too |
 | --- | --- | --- |
 | 0.4 Mbps, 60 kB | stalled and resumed 17 times in 60 s | preempted after 5 to 10 s, and not tried until the fade's end |
-| 0.3 Mbps, 15 kB | preempted after 15 s | after 6 to 12 s |
+| 0.3 Mbps, 15 kB | preempted after 15 s | after 6 to 12 s, and 17 s once cuts waited for throttles |
 | 0.4 Mbps, 2 MB | | stalled for 14 s, then preempted |
 | 1.5 Mbps, 60 kB | learned as 1,821 kbps | as 1,434 to 1,541 |
 

@@ -7,7 +7,9 @@
 **Fix.** While two probes in a row have waited over 5 ms, a *witness* of full size follows each. Only witnesses that are lost in a row count, so random loss weighs no more than before.
 With that alone, the loss lasted 32 s, and 54 s on a link that claimed 100 Mbps, since the first cuts took only capacity that nobody used. So a cut for heavy loss from a queue now starts at what is in use.
 
-**Result.** The loss lasts 2 to 5 s for either claim, and the tester's script passes.
+That first ended the loss in 2 to 5 s. But beside a neighbour's flood it cut the video before the flood's throttle had acted, in 6 runs of 8. The throttle then stopped too high for the video's return. So that deeper cut waits for 5 s of congestion.
+
+**Result.** The loss lasts 8 s for either claim, and the tester's script passes.
 
 **Cost.** 60 kbps while a queue stands, on links with no counters and a stream that does not borrow. A receipt lists eight probes, where it listed three.
 

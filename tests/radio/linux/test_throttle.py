@@ -49,6 +49,10 @@ def test_a_limit_stands_through_a_pause_so_that_the_next_download_does_not_overf
     assert limit_after(JAM, (Pressure.CALM, 60, 0), (Pressure.CALM, 1, LINK_KBPS)) < 1.05 * limit_after(JAM)
 
 
+def test_a_limit_does_not_rise_while_the_queue_that_cut_it_may_still_be_draining():
+    assert limit_after(JAM, (Pressure.CALM, 1.8, LINK_KBPS)) == limit_after(JAM)
+
+
 def test_a_silent_relays_word_causes_no_more_cuts_and_then_counts_for_nothing():
     assert [aged(Pressure.CONGESTED, age_s) for age_s in (1, 2, 3)] == [
         Pressure.CONGESTED,

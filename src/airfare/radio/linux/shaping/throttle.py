@@ -12,7 +12,8 @@ from airfare.radio.linux.shaping.pace import UNGRANTED_PERCENT
 CUTS = {Pressure.QUEUING: 0.85, Pressure.CONGESTED: 0.6}  # as factors of what that traffic sends
 CUT_TAKES_S = 0.7  # to show in the queue, and for word of that to come back
 RISE, QUICK_RISE = 1.04, 1.3  # factors for each second. The first fills no queue before the next cut can act
-WARY_S = 12.0  # after a cut. If a longer calm has not ended, the air has more room than it had
+HOLD_S = 2.0  # after a cut, with no rise. It may have ended just under what fits, and the queue then drains slowly
+WARY_S = 14.0  # after a cut. If a longer calm has not ended, the air has more room than it had
 UNDO_S = 2.0  # Cuts that are closer than this have one cause, and a false alarm within it undoes them all.
 USED = 0.5  # A limit rises only while this share of it is used. Otherwise each new download would find it too high.
 
@@ -47,7 +48,8 @@ class Throttle:
         if self._pressure not in CUTS:
             used_s = min(seconds, 1) if sent_kbps >= USED * self.kbps else 0
             self._calm_s += used_s
-            self.kbps *= (RISE if self._calm_s < WARY_S else QUICK_RISE) ** used_s
+            if self._calm_s > HOLD_S:
+                self.kbps *= (RISE if self._calm_s < WARY_S else QUICK_RISE) ** used_s
         elif now >= self._cut_at + CUT_TAKES_S and sent_kbps > least_kbps:
             self.kbps = max(CUTS[self._pressure] * min(self.kbps, recent_kbps), least_kbps)
             self._cut_at, self._calm_s = now, 0
