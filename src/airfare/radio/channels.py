@@ -13,6 +13,9 @@ from msgspec import Meta, Struct
 from airfare.model.stream import MAX_CHANNEL
 
 USUAL_WIDTH_MHZ = 20
+# At 5 GHz, 802.11 bonds channels in fixed blocks, which it counts from the first of each of these ranges.
+PRIMARY_CHANNELS = range(36, 65, 4), range(100, 145, 4), range(149, 178, 4)
+BONDED_WIDTHS_MHZ = 40, 80, 160
 MAX_HOPS = 32
 
 
@@ -33,6 +36,13 @@ class SharedChannel(NamedTuple):
 
 def band_of(channel: int, width_mhz: float) -> Band | None:
     """Of an IEEE channel number in the 2.4 or the 5 GHz band. Any other number overlaps only itself."""
+    if 1 <= channel <= 13 and width_mhz == 40:  # Its second half may lie on either side that has room.
+        lowest, highest = channel - 4 * (channel >= 5), channel + 4 * (channel <= 9)
+        return Band(2407 + 2.5 * (lowest + highest), USUAL_WIDTH_MHZ + 5 * (highest - lowest))
+    for primaries in PRIMARY_CHANNELS:
+        if channel in primaries and width_mhz in BONDED_WIDTHS_MHZ:
+            lowest = channel - (channel - primaries.start) % round(width_mhz / 5)
+            return Band(5000 + 5 * lowest + (width_mhz - USUAL_WIDTH_MHZ) / 2, width_mhz)
     if 1 <= channel <= 13:
         return Band(2407 + 5 * channel, width_mhz)
     if channel == 14:
