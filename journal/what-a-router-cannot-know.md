@@ -25,3 +25,14 @@ This sorts the routers' open bugs by reasoning. Nothing here was measured anew.
 | A stream to a public address that was never routed or listed is `active`. | Refusing it, and with it every upload to the internet, which looks the same. |
 
 The last three were first listed as unavoidable. A reviewer pointed out that each has a remedy, though a costly one.
+
+## More on what measuring cannot show
+
+Each row gives two worlds that look the same to a relay, and in which the brief asks for opposite things.
+
+| case | the two worlds |
+| --- | --- |
+| A stream is `active` behind a router that drops it in silence. | In the other world, a firewall in the tail has begun to drop only pings. The viewer of a layered stream sends nothing back. Stalling both would deny an admitted stream its base layer for good, although it fits. Only a report from the viewer would tell them apart. |
+| A limit that was learned on one branch refuses a viewer on another. | In the other world, the viewer is behind the same bottleneck. Once the queue has drained, its pings are as quick in both. Admitting it would squeeze a start in, and refilling the queue to find out would cost the others packets. Tracing routes would show that the branches part, but not whether the bottleneck lies before that. |
+| The first flood from a radio that claims too much costs base packets. | In the other world, the claim is true. Nothing differs until that much is sent. A fence that rose slowly would lose less, at the cost of every honest download, so only some loss is proved, and not today's amount. |
+| A rise in delay slows a tail's downloads twice. | In the other world, it is the tail's own queue. Only sending less tells them apart. |

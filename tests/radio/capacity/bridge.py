@@ -18,7 +18,7 @@ STALL_S = 0.8  # A wait this long keeps control datagrams from the neighbour, an
 class Bridge:
     def __init__(self, queue_bytes=15_000, claimed_kbps=20_000, burst_bytes=4500):
         self.true_kbps = self._claimed_kbps = claimed_kbps
-        self.top_kbps, self.noise, self.download_kbps = LADDER[-1], 0.0, 0
+        self.top_kbps, self.noise, self.rivals_kbps = LADDER[-1], 0.0, 0
         self.kbps = 0  # of the stream
         self._queue_bytes, self._burst_bytes = queue_bytes, burst_bytes
         self._ends = {name: Neighbourhood(name, [bytes(16)], Random(name).randbytes) for name in "ab"}
@@ -36,7 +36,7 @@ class Bridge:
         for _ in range(round(seconds / STEP_S)):
             self._steps += 1
             self._debt_bytes = max(self._debt_bytes - 125 * self.true_kbps * STEP_S, 0)
-            self._unsent_bytes += 125 * (self.kbps + self.download_kbps) * STEP_S
+            self._unsent_bytes += 125 * (self.kbps + self.rivals_kbps) * STEP_S
             while self._unsent_bytes >= PACKET_BYTES:
                 self._unsent_bytes -= PACKET_BYTES
                 dropped += self._enqueue(PACKET_BYTES + 42) is None

@@ -135,3 +135,20 @@ def shares_of_two(kbps, first_kbps, seconds, addresses=8):
 def test_two_relays_that_learn_one_bottleneck_come_to_share_it(kbps, within_s):
     shares = shares_of_two(kbps, (0.95 * kbps, 0.15 * kbps), within_s)
     assert min(shares) > 0.3 and sum(shares) > 0.9
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only a cut shows whether a delay is the link's own queue"
+)
+def test_a_lasting_rise_in_delay_slows_no_download():
+    _, throughputs, _ = Path().run(60, 50_000, demand_kbps=20_000, other_delay_s=0.3)
+    assert min(throughputs) > 0.75 * 20_000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a queue drains only while less is sent than is carried")
+def test_a_downloads_fence_stays_near_the_capacity_while_that_is_first_learned():
+    path, fences = Path(), []
+    for _ in range(100):
+        path.run(TICK_S, 10_000, demand_kbps=20_000, is_tcp=False)
+        fences.append(path.autorate.fence_kbps)
+    assert min(fences) > 0.75 * 10_000

@@ -64,3 +64,12 @@ def test_a_preempted_stream_is_not_tried_again_if_a_shapers_burst_hides_the_fade
 def test_a_fade_to_100_kbps_behind_a_long_queue_preempts_the_stream():
     bridge = faded(100, 60, queue_bytes=60_000)
     assert not any(bridge.run(0.5) or bridge.kbps for _ in range(200))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a rival that is not heard shows only by filling the queue"
+)
+def test_a_rival_that_cannot_be_decoded_costs_no_packet():
+    bridge = Bridge()
+    bridge.rivals_kbps = 17_000
+    assert bridge.run(20) == 0

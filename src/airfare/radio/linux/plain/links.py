@@ -219,11 +219,17 @@ class PlainLinks:
             sent, now = await fences.sent_bytes(), time.monotonic()
             for name, link in self._links.items():
                 link.learn(now, sent.get(name, SentBytes()), self.uses.get(name))
-            wanted = (name for name, each in self._links.items() if each.panel.members or each.settings.prefixes)
+            wanted = (name for name, each in self._links.items() if self._needs_a_fence(each))
             mtu = max((each.mtu for each in self._scout.machine.devices if each), default=0)
             fences.order({name: replace(self._links[name].order, mtu=mtu) for name in wanted})
             if now >= listed_at + CHORES_S / 2:
                 listed_at, self._drawing = now, set(await fences.busy_addresses())
+
+    def _needs_a_fence(self, link: PlainLink) -> bool:
+        """Once its first router runs a relay again, what was learned of it must hold nobody back."""
+        router = self._scout.routers.get(link.way) if link.way else None
+        is_replaced = router and self._is_a_neighbour(router)
+        return bool(link.settings.prefixes or (link.panel.members and not is_replaced))
 
     async def _keep_probing(self) -> None:
         """A router that drops only pings still carries its tail. The neighbour table too can wait for the lock."""
