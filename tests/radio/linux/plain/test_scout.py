@@ -101,3 +101,9 @@ def test_a_viewer_that_has_answered_is_cut_off_when_a_router_drops_its_packets_i
     tail.cut_off_after(20, ANN)
     tail.answering = {ROUTER}
     assert tail.cut_off_after(60, ANN) == {ANN}
+
+
+def test_a_relay_that_is_late_in_sending_a_ping_does_not_count_that_as_its_round_trip(tail):
+    tail.scout._pinger.send = lambda *arguments, **options: tail._ping(*arguments, **options) or 0.2
+    viewer = tail.scout.destination(0, WAY, ENTRY, ANN)
+    assert tail.scout.hear(0.21, tail.echoes[0]) == (viewer, 0.2)

@@ -189,8 +189,8 @@ class PlainLinks:
             await self._keep_looking()
 
     def _hear_echoes(self, version: int) -> None:
-        now = time.monotonic()
         for echo in self._pinger.echoes(version):
+            now = time.monotonic()
             if heard := self._scout.hear(now, echo):
                 target, sent_at = heard
                 if target.relay and target.echoer is Echoer.FAR_RELAY and not self._far_relay(target):

@@ -73,11 +73,15 @@ class Pinger:
                 self.sockets[version].setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMP, 1)
                 self.sockets[version].setsockopt(*_ERROR_OPTIONS[version], hears_errors)
 
-    def send(self, interface: int, to: Address, nonce: bytes, *, passes_relays: bool = False) -> None:
+    def send(self, interface: int, to: Address, nonce: bytes, *, passes_relays: bool = False) -> float | None:
+        """Returns the monotonic time at which it left, if it did."""
         ping = _PING.pack(_ECHO_REQUESTS[to.version], UNSTOPPED if passes_relays else Echoer.DESTINATION, MAGIC, nonce)
         if out := self.sockets.get(to.version):
+            options, address, sent_at = [leaving_by(interface, type(to)(0))], (str(to), 0), time.monotonic()
             with contextlib.suppress(OSError):
-                out.sendmsg([ping], [leaving_by(interface, type(to)(0))], 0, (str(to), 0))
+                out.sendmsg([ping], options, 0, address)
+                return sent_at
+        return None
 
     def echoes(self, version: int) -> Iterator[Echo]:
         with contextlib.suppress(OSError):

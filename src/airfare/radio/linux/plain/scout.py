@@ -110,7 +110,6 @@ class Scout:
     def _send(self, now: float, target: Target, to: Address, *, asks_why: bool) -> None:
         nonce = os.urandom(NONCE_BYTES)
         if to == target.way.gateway or self._stays_in_mesh(target.way, to):
-            self._out[nonce] = _Ping(target, to, now)
             self._unjudged.append((now + LOST_S, nonce))
             passes = self.passes_relays(target.address) and target.address != target.way.gateway
             # First, as routers send few errors. It asks about the address itself, since a stand-in may just be off.
@@ -120,7 +119,8 @@ class Scout:
                 target.searched_at = now
                 self._searches.append(os.urandom(NONCE_BYTES))
                 self._pinger.send(target.way.interface, to, self._searches[-1])
-            self._pinger.send(target.way.interface, to, nonce, passes_relays=passes)
+            sent_at = self._pinger.send(target.way.interface, to, nonce, passes_relays=passes)
+            self._out[nonce] = _Ping(target, to, sent_at or now)  # A busy relay may have waited since `now`.
         elif to == target.address and (target.way, to) in self.destinations:  # Its route has changed.
             self._cut_off.discard(self.destinations.pop((target.way, to)))
             self.moves += 1
