@@ -582,9 +582,9 @@ async def hostile_viewers(stage: Stage) -> None:
 
 @on(mesh(*chain("abcdefghi"), hop_delay_ms=500))
 async def half_a_second_a_hop(stage: Stage) -> None:
-    """No promise about time holds here, but starts over seven and eight hops are admitted, and run."""
+    """Starts over four hops are admitted, and run. News of a break could not cross a fifth in time."""
     await asyncio.sleep(5)
-    streams = await asyncio.gather(stage.admit("out", "a", "h", NEWS), stage.admit("back", "i", "a", NEWS))
+    streams = await asyncio.gather(stage.admit("out", "a", "e", NEWS), stage.admit("back", "g", "c", NEWS))
     await stage.expect_active(streams, after_s=1, for_s=20)
 
 

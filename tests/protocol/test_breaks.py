@@ -121,22 +121,31 @@ def test_a_sender_that_has_been_told_of_its_stall_is_told_of_no_more_suspicions(
     assert simulation.relay("a").suspected_since("s") == math.inf
 
 
-@pytest.mark.parametrize("paused_at", [13.0, 13.5])
+@pytest.mark.parametrize("paused_at", [12.5, 12.9, 13.0, 13.5])
 def test_a_sender_does_not_stall_itself_in_the_past_for_a_suspicion_that_has_long_stood(paused_at):
     events = start(0, "ab"), Crash(10, "b"), Pause(paused_at, "a")
     simulation = Simulation(scenario := mesh(["ab"], *events, control=Control(600, 0), duration_s=16))
     lines = simulation.finish()
     assert not any("malformed" in host.relay.status().dropped for host in simulation.hosts.values() if host.relay)
-    assert check(scenario, lines).keys() <= {"stale"}  # That is the bug of the next test.
-    assert rates(lines, "s")[-1].t >= paused_at
+    assert not check(scenario, lines)
+    assert min(paused_at, 12.9) <= rates(lines, "s")[-1].t <= 13
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-stale-rate-on-slow-hops.md")
 @pytest.mark.parametrize(("hops", "delay_ms"), [(1, 600), (7, 400)])
 def test_a_break_is_reported_within_3_s_on_slow_hops(hops, delay_ms):
     links, last = list(pairwise(RELAYS[: hops + 1])), RELAYS[hops]
     events = start(0, "a" + last), Crash(25, last)
     kept_promises(mesh(list(map(link, links)), *events, control=Control(delay_ms, 0), duration_s=35))
+
+
+@pytest.mark.parametrize(("hops", "delay_ms"), [(1, 600), (1, 900), (3, 400), (5, 400), (7, 250), (8, 290)])
+def test_slow_hops_carry_a_stream_until_a_break_and_report_that_within_3_s(hops, delay_ms):
+    for at in 25, 25.12, 25.24:
+        _, lines = kept_promises(path(hops, Crash(at, RELAYS[hops]), control=Control(delay_ms, 0), duration_s=30))
+        assert [(rate.state, rate.t > at) for rate in rates(lines, "s")] == [
+            (State.ACTIVE, False),
+            (State.STALLED, True),
+        ]
 
 
 def test_a_home_that_is_paused_again_and_again_with_a_suspicion_in_hand_stalls_its_sender_within_3_s():

@@ -50,7 +50,7 @@ def test_a_start_on_sixteen_hops_that_news_cannot_cross_in_time_is_refused_as_to
 
 
 @pytest.mark.parametrize(("hops", "hop_ms"), [(8, 300), (9, 160), (16, 90)])
-def test_a_start_is_admitted_on_any_eight_hops_and_on_more_that_take_no_longer_than_promised(hops, hop_ms):
+def test_a_start_is_admitted_on_eight_slow_hops_and_on_more_that_are_as_quick_as_promised(hops, hop_ms):
     links, lossy = chain(RELAYS[: hops + 1]), Control(hop_ms, 0, 0.05)
     for seed in range(4):
         scenario = mesh(links, start(0, "a" + RELAYS[hops]), control=lossy, max_hops=hops, duration_s=10, seed=seed)
@@ -72,7 +72,6 @@ def fade_and_crash_on_slow_hops(seed):
     return line(SLOW, Crash(50, RELAYS[-1]), last_mbps=((0, 40), (30, 1.5)), duration_s=60, seed=seed)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-route-too-slow-for-its-news.md")
 @pytest.mark.parametrize("promise", ["overload", "stale"])
 @pytest.mark.usefixtures("admitted_anyway")
 def test_a_stream_on_sixteen_slow_hops_is_cut_within_2_s_and_stalled_within_3_s(promise):
@@ -80,17 +79,46 @@ def test_a_stream_on_sixteen_slow_hops_is_cut_within_2_s_and_stalled_within_3_s(
     assert promise not in check(scenario, Simulation(scenario).finish())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-route-too-slow-for-its-news.md")
+def test_a_stream_on_eight_hops_of_290_ms_is_cut_within_2_s():
+    links = [*chain(RELAYS[:8]), link("hi", ((0, 40), (30, 1.5)))]
+    kept_promises(mesh(links, start(0, "ai", ladder="news"), control=Control(290, 0)))
+
+
+def set_control(simulation, control):
+    for host in simulation.hosts.values():
+        host.transmitter._control = control
+
+
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.usefixtures("admitted_anyway")
-def test_sixteen_slow_hops_carry_a_stream_without_a_stall_and_react_later_only_by_their_delay(seed):
-    scenario = fade_and_crash_on_slow_hops(seed)
-    lines = Simulation(scenario).finish()
-    breaches = {(promise, each.t) for promise, its in check(scenario, lines).items() for each in its}
-    assert breaches <= {("overload", 32), ("stale", 53)}
-    extra_s = 8 * 0.18
-    assert [(reply.result, reply.t < 10) for reply in replies(lines)] == [(Result.OK, True)]
-    assert next(each.t for each in rates(lines, "s") if each.t > 30 and each.kbps <= 1000) <= 32 + extra_s
-    assert 50 < stalls(lines)[0] <= 53 + extra_s
+def test_a_stream_is_stalled_for_as_long_as_its_sixteen_hops_are_too_slow_for_news(seed):
+    simulation = Simulation(line(QUICK[1], duration_s=150, seed=seed))
+    for t, control in (10, SLOW), (130, QUICK[1]):
+        simulation.run_until(t)
+        set_control(simulation, control)
+    stalled, *resumed = [each for each in rates(simulation.finish(), "s") if each.t > 10]
+    assert (stalled.state, stalled.t < 16) == (State.STALLED, True)
+    assert {each.state for each in resumed} == {State.ACTIVE}
+    assert 130 < resumed[0].t < 140
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(3))
+def test_sixteen_hops_that_slow_down_to_2_s_carry_a_stream_until_a_break_and_report_that_within_3_s(seed):
+    crashes = [Crash(100 + 0.8 * n, RELAYS[-1 - n]) for n in range(5)]
+    simulation = Simulation(line(QUICK[1], *crashes, duration_s=106, seed=seed))
+    simulation.run_until(10)
+    set_control(simulation, Control(120, 10, 0.05))
+    assert 100 < stalls(simulation.finish())[0] <= 103
+
+
+@pytest.mark.parametrize("control", QUICK)
+def test_a_dead_branch_stalls_no_stream_on_sixteen_hops_beside_it(control):
+    links = [*chain(RELAYS), *chain("cBCDEFGHIJKLMNO"), link("hx")]
+    starts = start(0, ENDS), start(0, "ae", "near"), start(0, "aO", "branch"), start(0, "ax", "twig")
+    scenario = mesh(links, *starts, Crash(10, "B"), Crash(11, "x"), control=control, max_hops=MAX_HOPS, duration_s=18)
+    assert not stalls(kept_promises(scenario)[1])
 
 
 def test_a_route_of_one_hop_more_than_a_scenario_allows_is_refused():
@@ -98,15 +126,27 @@ def test_a_route_of_one_hop_more_than_a_scenario_allows_is_refused():
     assert [reply.result for reply in replies(lines)] == [Result.REFUSED]
 
 
-def test_a_stream_moves_to_a_route_of_sixteen_slow_hops_without_a_stall():
+def moved_to_sixteen_hops(control):
     links = [link(ENDS, cost=20, channel=2), *chain(RELAYS[:-1]), link(RELAYS[-2:], ((0, 0), (10, 40)))]
-    scenario = mesh(links, start(0, ENDS), control=SLOW, max_hops=MAX_HOPS, reroute_s=5)
-    lines = Simulation(scenario).finish()
+    return mesh(links, start(0, ENDS), control=control, max_hops=MAX_HOPS, reroute_s=5)
+
+
+@pytest.mark.parametrize("control", [QUICK[1], Control(120, 10, 0.05)])
+def test_a_stream_moves_to_a_route_of_sixteen_hops_without_a_stall(control):
+    _, lines = kept_promises(moved_to_sixteen_hops(control))
     assert (stalls(lines), rates(lines, "s")[-1].path) == ([], tuple(RELAYS))
+
+
+def test_a_stream_that_moves_to_sixteen_slow_hops_stalls_once_and_is_told_why():
+    simulation = Simulation(moved_to_sixteen_hops(SLOW))
+    lines = simulation.finish()
+    assert check(simulation.scenario, lines).keys() == {"stall"}
+    assert {each.state for each in rates(lines, "s") if each.t >= stalls(lines)[0]} == {State.STALLED}
+    assert simulation.grant("s").cause.dead_end is DeadEnd.TOO_FAR
 
 
 @pytest.mark.parametrize("relay", "aip")
 @pytest.mark.usefixtures("admitted_anyway")
-def test_a_stream_on_sixteen_slow_hops_resumes_after_a_restart_later_only_by_their_delay(relay):
-    simulation, _ = kept_promises(line(SLOW, Crash(20, relay), Restart(22, relay)))
+def test_a_stream_on_sixteen_hops_that_take_2_s_resumes_after_a_restart(relay):
+    simulation, _ = kept_promises(line(Control(120, 10, 0.05), Crash(20, relay), Restart(22, relay)))
     assert simulation.grant("s").state is State.ACTIVE
