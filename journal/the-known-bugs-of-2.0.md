@@ -28,7 +28,7 @@ A fixed script exited with 0 after its fix, in one run. They were not all repeat
 | K26, K84 | fixed for homes with seven neighbours, and else worse than in 2.0: a home waits for any replica that may have the only good copy |
 | K31 | open, and longer, for the same reason |
 | K8, K103 | tried and failed |
-| K18 | a fix exists as `experiments/more-probes-on-slow-hops.patch`, and is not merged |
+| K18 | [fixed](bugs/sudden-loss-stalled-a-stream.md) |
 | K11 | impossible in part, and else open |
 | K9, K22, K24, K27, K50, K52, K56, K57, K59, K64 | open, with no fix tried |
 | K35, K38 to K42, K98 to K102 | gone with the old core |

@@ -11,8 +11,9 @@ The sum alone could be old, since an idle link is never measured again, and the 
 
 **The cost.** Such starts are refused, and the origin and the gate serve their viewers unmanaged. Release 2.0.0 refused every route of over 8 hops. The audit now accepts this refusal, from the scenario's own delays.
 
-**Still open.** A stream that is rerouted to such a route, or whose hops slow down, runs on and is told late. Stalling it would deny an admitted stream a base layer that fits, so either answer breaks a promise.
-Routes of up to 8 hops are admitted however slow, as they always were.
+**Since then,** [a lease counts a pulse's true age](a-stale-rate-on-slow-hops.md). So a break is told in time on every route, and no stream runs on one of over 2.5 s.
+
+**Still open.** Between 1.44 and 2.5 s a stream runs, and its cuts are late by the excess. Stalling it would deny an admitted stream a base layer that fits.
 
 **The tests.** `tests/protocol/flows/test_long_routes.py`. Its cases of running on 16 slow hops are unchanged, but switch the refusal off.
 Reaching such a route by slowing its hops from 88 to 170 ms was tried first. The stream then stalls again and again, because pulses stay dated by the quickest one.

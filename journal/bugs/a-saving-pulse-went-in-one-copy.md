@@ -18,6 +18,6 @@ That evening has no stall if the fix is switched on 4 s before it.
 **The cost.** Three more copies on each later hop, after about two losses in a row on a long, slow route.
 
 **Still open.** Eight such hops that begin to lose 40% stalled in 14 runs of 200, each because a hop's two probes went unanswered.
-[Probing twice as often](../experiments/more-probes-on-slow-hops.patch) leaves 3 by itself, and none together with this fix. It doubles the datagrams that each lost heartbeat costs on a slow hop, and is not in yet.
+[Probing twice as often](sudden-loss-stalled-a-stream.md) leaves 3 by itself, and none together with this fix. It doubles the datagrams that each lost heartbeat costs on a slow hop, and went in later.
 
 **The tests.** `test_a_fresh_pulse_goes_in_all_copies_if_the_lease_that_it_renews_is_about_to_end` in `tests/protocol/flows/test_leases.py`, and the case of seven hops in `test_pulses.py`.

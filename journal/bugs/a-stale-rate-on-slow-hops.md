@@ -1,6 +1,6 @@
 # A stale rate on slow hops
 
-**Found by** a reviewer of the checkers, in simulation, once the audit stopped excusing `stale` on hops of over 180 ms. **Open.**
+**Found by** a reviewer of the checkers, in simulation, once the audit stopped excusing `stale` on hops of over 180 ms.
 
 These are the times for which a stream stays `active` after the last relay of its path has crashed, with no loss. The limit is 3 s.
 
@@ -11,8 +11,29 @@ These are the times for which a stream stays `active` after the last relay of it
 
 On real processes, `make outside SEED=1 ARGS=harsh-air` had three stalls that were up to 0.24 s late, on hops of 300 ms with 20% loss. That was one run, on busy cores.
 
-**Likely cause.** The time allowed for a neighbour's silence, and the home's lease, both grow with the measured delay. On one hop of 600 ms the news itself needs only 0.6 s.
+Chaos showed it too, with seeds 61600359, 72000684, 72002755, 72003897 and 81000379.
 
-**The fix that was proposed,** and not tried: bound the timeouts by 3 s less the route's delay, and refuse or stall every route of over 1.44 s, however few its hops.
+**Cause.** A pulse's age was understated in three ways. A slow hop made it *younger*, by five times the hop's excess, because the lease borrowed the failure detector's longer timeout.
+Each lossy hop took off up to 1.5 s more. And a route of over 8 hops was taken to need 1.44 s at most, whatever had been measured.
 
-**Test.** `test_a_break_is_reported_within_3_s_on_slow_hops` in `tests/protocol/test_breaks.py` is an expected failure.
+**Fix.** One rule: a lease ends 3 s after its pulse set out. Each hop adds half of its measured round trip to the age, and nothing takes any off but a starved relay's steps. The field `delay_cs` of a pulse is gone.
+A lease begins only with a pulse that leaves it 0.45 s, so a route that is too slow stays stalled and does not flap. A start on such a route, of over 2.5 s, is refused as `too_far`.
+A hop is measured again when its pulses come late or early.
+
+**Why no stream can run on a slower route.** On seven hops of 500 ms, nothing that happens at the last relay can reach the home within 3 s. Whenever the stream is active, the route may have been broken for longer than that.
+The tests that demanded that such routes carry streams contradicted the expected failures, and are replaced.
+
+**Cost.** Routes of over 2.5 s carry nothing. The dating assumes that a hop's quickest datagram upstream takes no more than half of its usual round trip.
+Hops of 90 to 150 ms, and all hops of long routes, are polled every 20 s. On four quick hops that lose half their datagrams in bursts, a relay sends 11.4 datagrams a second, against 7.4.
+
+**Tried.**
+
+| step | result |
+| --- | --- |
+| No allowance for loss, and nothing else | On those four quick hops, 9 runs of 40 had a stall, against 0 of 120. |
+| Urgent probes there, from the second lost heartbeat | 1 of 120, at 9.3 datagrams a second |
+| From the first failed probe | 0 of 120. This is kept. |
+| A relay counts 180 ms for each hop upstream of it, on 16 hops | It took the lease for lost and did not hurry its pulses, so 16 quick hops stalled. It now counts their share of 1.44 s. |
+| Measuring only every 20 s | A route that had become quick again stayed stalled for over 20 s. |
+
+**Tests.** Those of slow hops in `tests/protocol/test_breaks.py`, and of sixteen hops in `tests/protocol/flows/test_long_routes.py`.

@@ -20,7 +20,7 @@ A route through a relay of release 1.0.0 has no lease.
 
 **A second reader** compared runs with and without pulses, and found [stalls on whole routes](a-lease-ends-on-a-whole-route.md), and [a late one](a-hops-spare-time-goes-stale.md).
 
-**Still open.** Counted from a pause that has ended, a crash just after it is reported after up to 3.4 s. [No design can keep that](../faults-in-a-row.md#no-design-can-for-every-sequence) without stalling at every pause.
+[A crash just after a pause](a-crash-just-after-a-pause.md) was mended later.
 
 **Beside starved relays.** Each of them, and each of their neighbours, used to add 1.05 s to the lease for as long as it took long turns, which is seconds after its processor is back. Crashes in a row then took 3.95 s.
 Now only a relay whose own steps are long excuses a pulse, and only its delay so far. That case takes 2.97 s. Of 168 runs among slow relays, 31 had a needless stall, against 30.

@@ -116,7 +116,6 @@ def test_crashes_in_a_row_stall_the_stream_within_3_s(hops, crashes):
 
 
 @pytest.mark.parametrize("hops", [6, 7, 8])
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/faults-in-a-row.md")
 def test_a_pause_and_then_a_crash_stall_the_stream_within_3_s(hops):
     """Whether the pause stalls the stream by itself depends on the last heartbeat before it."""
     for at in (6 + n / 20 for n in range(7)):

@@ -166,13 +166,7 @@ def test_a_stream_runs_on_when_seven_slow_hops_begin_to_lose_a_fifth_of_their_da
         assert [rate.state for rate in rates(lines, "s")] == [State.ACTIVE]
 
 
-lease_ends = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bugs/a-lease-ends-on-a-whole-route.md"
-)
-
-
 @pytest.mark.slow
-@lease_ends
 def test_a_stream_runs_on_when_eight_slow_hops_begin_to_lose_40_percent_of_their_datagrams():
     losses = tuple(OneWayLoss(*hop[::way], 8, 20, 0.4) for hop in pairwise(RELAYS) for way in (1, -1))
     for seed in range(200):

@@ -16,6 +16,8 @@ BREAK_STANDS_S = 3.0  # the least such wait if a neighbour is silent, since it m
 
 # Pulses
 LEASE_S = STALL_S - 0.02  # a home trusts a route for this long after a pulse set out on it
+LEAST_LEASE_S = PROBE_S  # a shorter one would end before the next pulse had reached the sender
+SLOWEST_LEASED_S = LEASE_S - LEAST_LEASE_S - DELAY_ERROR_S  # one way. A slower route's pulses are too old to be of use
 CLOCK_DRIFT = 0.001  # the most by which two relays' clocks differ in rate
 SPARE_STANDS_S = (STALL_S - LEASE_S) / CLOCK_DRIFT  # so long, a hop's slowing cannot pass for drift and put off a stall
 EARLY_BEAT_S = BEAT_S - 0.1  # this long after a heartbeat, the next goes as soon as a pulse comes to be passed on

@@ -190,9 +190,17 @@ class Flow:
         if old is None or (path, stamps, self.tail, gaps) != (old.path, old.stamps, old.tail, old.gaps):
             name = self.opened.slot, self.opened.serial
             self.route = Route(*name, next_serial(), path, stamps, self.step_kbps, self.tail, gaps)
-            if further and self.target and len(self.opened.path) + len(further.path) > PROMISED_HOPS:
-                delay_ms = milliseconds(delay_of(further) + self.target.trips.measured_delay_s)
-                self.route = LongRoute(**asdict(self.route), delay_ms=delay_ms)
+            if (delay_s := self._delay_of_a_long_route()) is not None:
+                self.route = LongRoute(**asdict(self.route), delay_ms=milliseconds(delay_s))
+
+    def _delay_of_a_long_route(self) -> float | None:
+        """Returns the delay from here on, if the path has more hops than promised, or a slower one."""
+        if not ((further := self.further_route) and self.target):
+            return None
+        own_s = self.target.trips.measured_delay_s
+        if isinstance(further, LongRoute) or len(self.opened.path) + len(further.path) > PROMISED_HOPS:
+            return own_s + delay_of(further)
+        return own_s + (len(further.path) - 1) * HOP_S if own_s > HOP_S else None
 
     def zones_with_no_contact_so_far(self) -> list[int]:
         """Returns those of our zones whose contacts are further on, or all of them if the route is not whole."""

@@ -9,7 +9,14 @@ from airfare.model.stream import PROMISED_HOPS, QUIET_S, Cause, DeadEnd, Why
 from airfare.protocol.allocation.policy import Policy
 from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import ORPHAN_S, SLOW_DOWN_S
-from airfare.protocol.flows.constants import BREAK_CLEARS_S, BREAK_STANDS_S, DELAY_ERROR_S, MAX_FLOWS, SLOWEST_ROUTE_S
+from airfare.protocol.flows.constants import (
+    BREAK_CLEARS_S,
+    BREAK_STANDS_S,
+    DELAY_ERROR_S,
+    MAX_FLOWS,
+    SLOWEST_LEASED_S,
+    SLOWEST_ROUTE_S,
+)
 from airfare.protocol.flows.evidence import Lease
 from airfare.protocol.flows.flow import Block
 from airfare.protocol.flows.messages import FREE, Ask, Offer, Open, Route, Wish, delay_of
@@ -134,7 +141,7 @@ class HeadEnd:
         self.block = Block(offer.obstacle, offer.cause) if offer else Block()
         if self._has_only_lost_its_lease:
             is_start = self._flow.wish.standing is Standing.APPLYING  # Only a reported break may refuse a start.
-            self.block = Block(Obstacle.BROKEN, Cause(Why.BUSY if is_start else Why.UNREACHABLE))
+            self.block = Block(Obstacle.BROKEN, self.too_slow or Cause(Why.BUSY if is_start else Why.UNREACHABLE))
         if offer and offer.price != self._price:
             self._price = offer.price
             self._choice = self._policy.choose(self._flow.terms, from_log_scale(offer.price), self._choice)
@@ -190,7 +197,8 @@ class HeadEnd:
         Its hops' measurements may be old, and our own round trip may have met a loss or a pause. So both must say so.
         """
         one_way_s = min(delay_of(route), (self._now - self.opened_at) / 2)
-        return len(route.path) - 1 > PROMISED_HOPS and one_way_s > SLOWEST_ROUTE_S + DELAY_ERROR_S
+        is_long = len(route.path) - 1 > PROMISED_HOPS
+        return one_way_s > (SLOWEST_ROUTE_S + DELAY_ERROR_S if is_long else SLOWEST_LEASED_S)
 
     def _release_lease(self) -> None:
         if self._lease:

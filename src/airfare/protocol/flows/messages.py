@@ -112,7 +112,7 @@ class Route(Value, frozen=True, omit_defaults=True, tag=ROUTE):
 
 
 class LongRoute(Route, frozen=True, tag=45):
-    """The route of a path of more than `PROMISED_HOPS`."""
+    """The route of a path of more than `PROMISED_HOPS`, or one with a hop that takes over `HOP_S`."""
 
     delay_ms: Milliseconds = 0  # from here to the last relay, as far as its hops have been measured
 

@@ -6,8 +6,10 @@ the oldest evidence is that the routes which end there are whole. That renews th
 streams on a route stall when its lease ends.
 
 A next hop whose evidence is old is named as a *laggard* and left out of those figures, so that it ends only the leases
-of its own routes. Its name is a digest of the way to it, because another way to the same relay may be whole. The cost
-is one heartbeat for each busy link, however many routes and streams cross it.
+of its own routes. Its name is a digest of the way to it, because another way to the same relay may be whole. Long
+routes count on the time that their further hops save, so beside them it has a name for each length of route.
+
+The cost is one heartbeat for each busy link, however many routes and streams cross it.
 """
 
 import math
@@ -22,7 +24,7 @@ from airfare.protocol.constants import BEAT_S, HOP_S
 from airfare.protocol.encoding import tag_of
 from airfare.protocol.flows import constants as c
 from airfare.protocol.flows.constants import LEASE_S
-from airfare.protocol.flows.evidence import Evidence, Lease, Relays
+from airfare.protocol.flows.evidence import Evidence, Lease, Relays, promised_saving_s
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.message import CLOCK_WRAP_MS, MAX_LAGGARDS, MAX_WAIT_CS, HeldPulse, Pulse
 from airfare.protocol.transport.peer import Peer
@@ -35,8 +37,8 @@ class _Reader:
 
     flows: Counter[tuple[Evidence, int, int]] = field(default_factory=Counter)  # by next hop, last depth and all hops
     onward: dict[Evidence, dict[int, int]] = field(default_factory=dict)  # by last depth: the most hops of such a flow
-    long_ways: set[Evidence] = field(default_factory=set)  # the next hops of flows with more than `PROMISED_HOPS`
     patience_s: float = math.inf  # older evidence from one next hop would endanger the leases through another
+    saving_s: float = 0.0  # the `promised_saving_s` of its longest path
     told_at: float = -math.inf
     told_end: float = -math.inf  # of the lease that its last pulse renewed least
     lossy_until: float = -math.inf  # pulses have lately been lost further on
@@ -52,7 +54,7 @@ class _Reader:
                 self.onward.setdefault(each, {})[last] = all_hops
                 spare_s = max(PROMISED_HOPS - all_hops, 0) * HOP_S
                 self.patience_s = c.LAGGING_S + spare_s if len(self.onward) > 1 else math.inf
-            self.long_ways = {each for each, _, all_hops in self.flows if all_hops > PROMISED_HOPS}
+                self.saving_s = promised_saving_s(all_hops)
 
 
 @dataclass(eq=False, slots=True)
@@ -76,9 +78,7 @@ class Pulses:
         evidence = self._evidence_from(onward[0])
         if onward not in evidence.leases:
             digests = tuple(accumulate(map(tag_of, onward[1:]), xor, initial=0))
-            evidence.leases[onward] = Lease(evidence, digests, self._clock.now)
-            evidence.longest_lease = max(evidence.longest_lease, len(onward))
-            evidence.review_leases()
+            evidence.add_lease(onward, Lease(evidence, digests, self._clock.now))
         evidence.leases[onward].holders[holder] = wake
         return evidence.leases[onward]
 
@@ -127,10 +127,9 @@ class Pulses:
         waits = tuple([_centiseconds(read_at - summary.whole_at.get(depth, read_at)) for depth in depths])
         latest = sorted(summary.laggards.items(), key=itemgetter(1))[-MAX_LAGGARDS:]  # Older ones are known as breaks.
         laggards = tuple([(depth + 1, digest, _centiseconds(read_at - at)) for (depth, digest), at in latest])
-        delay_cs = _centiseconds(max([each.delay_s for each in reader.long_ways])) if reader.long_ways else 0
         held_cs = max([held_cs, *[_centiseconds(each.held_s) for each in reader.onward if each.peer.alive]])
         urgency = _urgency(summary.first_end - now, is_lossy or now < reader.lossy_until)
-        return _held(Pulse(sent_ms, waits, laggards, delay_cs), held_cs), Urgency.URGENT if is_last_chance else urgency
+        return _held(Pulse(sent_ms, waits, laggards), held_cs), Urgency.URGENT if is_last_chance else urgency
 
     def _must_beat_now(self, reader: _Reader) -> bool:
         """A heartbeat that is nearly due follows the next hop's at once, so that those along a route fall into step.
@@ -155,11 +154,12 @@ class Pulses:
                 if depth <= deepest
             }
             patience_s = reader.patience_s + evidence.held_s
-            if known and evidence.held_s and evidence.has_dried_up:  # The time that the pulse asks for is taken back.
-                oldest = min(*known.values(), times[0] - evidence.held_s)
-                laggards[0, evidence.peer.tag], known = oldest, dict.fromkeys(known, now)
-            elif known and (now > min(known.values()) + patience_s or self._is_silent(evidence)):
-                laggards[0, evidence.peer.tag], known = min(known.values()), dict.fromkeys(known, now)
+            is_dry = evidence.held_s and evidence.has_dried_up  # The time that the pulse asks for is then taken back.
+            if known and (is_dry or now > min(known.values()) + patience_s or self._is_silent(evidence)):
+                for depth, at in known.items():
+                    name = 0, evidence.peer.tag ^ (depth + 1 if reader.saving_s else 0)
+                    laggards[name] = min(laggards.get(name, at), at, times[0] - evidence.held_s if is_dry else at)
+                known = dict.fromkeys(known, now + reader.saving_s)
             for depth, at in known.items():
                 whole_at[depth] = min(whole_at.get(depth, at), at)
                 ends.append(evidence.lease_end(at, depth + 1, depths[depth]))
@@ -180,7 +180,7 @@ class Pulses:
 
 
 def _held(pulse: Pulse, held_cs: int) -> Pulse:
-    return HeldPulse(pulse.sent_ms, pulse.waits_cs, pulse.laggards, pulse.delay_cs, held_cs) if held_cs else pulse
+    return HeldPulse(pulse.sent_ms, pulse.waits_cs, pulse.laggards, held_cs=held_cs) if held_cs else pulse
 
 
 def _centiseconds(seconds: float) -> int:
