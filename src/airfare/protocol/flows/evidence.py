@@ -9,11 +9,10 @@ from airfare.model.stream import PROMISED_HOPS
 from airfare.protocol.clock import Alarm, VitalAlarm
 from airfare.protocol.constants import BACKLOG_FIRST_S, BEAT_S, HOP_S
 from airfare.protocol.flows.constants import CLOCK_DRIFT, DRY_S, LEASE_S, LEAST_LEASE_S, SLOWEST_ROUTE_S, SPARE_STANDS_S
-from airfare.protocol.transport.constants import REMEASURE_S
+from airfare.protocol.transport.constants import LEAST_SAVING_S, REMEASURE_S
 from airfare.protocol.transport.message import CLOCK_WRAP_MS, HeldPulse, Pulse
 from airfare.protocol.transport.peer import Peer
 from airfare.protocol.transport.peers import Peers
-from airfare.protocol.transport.timing import LEAST_SAVING_S
 
 Relays = tuple[str, ...]
 """The relays of a route after this one. A relay's place in it is its *depth*, so the next hop has depth 0."""
