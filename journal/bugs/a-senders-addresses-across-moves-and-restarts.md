@@ -13,3 +13,5 @@ Counting only the latest address was rejected: a controller that repeats a camer
 **The cost.** A sender's first repeat after it has moved back waits for a commit, as any other move does. The MAC addresses are lost with the disk.
 
 **The tests.** `tests/protocol/test_senders_addresses.py`, and in `tests/radio/linux/test_classes.py` `test_whoever_gets_a_senders_old_address_does_not_get_its_grant` and the one after it.
+
+**A fault in that fix.** A tester ended a stream after a restart, and gave its address to a camera with a new stream. The saved MAC address made the camera look like a stranger. Each is now saved for one stream (`test_a_mac_address_that_was_saved_for_one_stream_says_nothing_of_a_later_one`).

@@ -269,6 +269,18 @@ def test_whoever_gets_a_senders_old_address_does_not_get_its_grant(restarts, tmp
         assert granted == ({old, new} if holder == b"camera" else {new})
 
 
+def test_a_mac_address_that_was_saved_for_one_stream_says_nothing_of_a_later_one():
+    limits, old, new = Limits(), "10.64.1.2", "10.64.1.3"
+    talk = Stream("talk", "10.0.0.2", ((500, 50.0),), 0, port=5004, asked_from=old)
+    limits.grant(talk, Grant("talk", (1, 1), State.ACTIVE, 500))
+    limits.note_entrances({old: "lan"}, {old: b"laptop"})
+    limits = Limits(limits.first_macs())
+    news = Stream("news", "10.0.0.2", ((500, 50.0),), 0, port=5004, asked_from=old, repeated_from=(new,))
+    limits.grant(news, Grant("news", (1, 1), State.ACTIVE, 500))
+    limits.note_entrances({old: "lan", new: "lan"}, {old: b"camera", new: b"laptop"})
+    assert {str(flow.source[0]) for flow, rule in limits.plan().rules.items() if rule.number} == {old, new}
+
+
 @pytest.mark.parametrize("is_back", [False, True])
 def test_a_senders_latest_address_keeps_its_grant_under_a_new_mac_address(is_back):
     limits, old, new = Limits(), "10.64.1.2", "10.64.1.3"

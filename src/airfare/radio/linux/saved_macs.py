@@ -11,7 +11,7 @@ from airfare.radio.linux.files import save_lines
 class SavedMacs:
     def __init__(self, path: Path | None) -> None:
         self._path = path
-        self.macs: Mapping[str, bytes] = {}  # by address
+        self.macs: Mapping[str, bytes] = {}  # by address and stream
         with contextlib.suppress(OSError, ValueError):
             lines = path.read_text().splitlines() if path else []
             self.macs = {address: bytes.fromhex(mac) for address, mac in map(str.split, lines)}
