@@ -1,6 +1,6 @@
 # What a router cannot know
 
-This sorts the routers' open bugs by reasoning. Nothing here was measured anew.
+This sorts the routers' open bugs by reasoning. Only the flush was measured and tried.
 
 ## No design can avoid these
 
@@ -19,7 +19,12 @@ This sorts the routers' open bugs by reasoning. Nothing here was measured anew.
 | A grant ends at a relay that does not list its onward interface. | Refusing each route that a routing daemon leads out of an unlisted interface would also refuse households whose own routers run that daemon. Listening for beacons there would tell the two apart, if the far relay lists its end. |
 | Small payloads get less than their grant. | They take more airtime than was reserved, so passing them all would overload the group. A start would have to state its packet size. |
 | A sender far over its grant loses nearly all of its fragmented datagrams. | The queue would have to drop whole datagrams. A sender that keeps to its grant loses none. |
-| A flush of the firewall lifts every limit for a moment. | Each stream would need a tc filter besides its nftables element. |
+| A flush of the firewall lifts every limit for a moment. | Each stream would need a tc filter besides its nftables element. On busy cores the tables were back after 0.14 to 0.30 s, in five flushes. A table with `flags owner` survived a flush. But a firewall that was saved beside it then failed to load as a whole, which is worse, and the table vanished with its process. |
+| A player with rests under 0.4 s counts as a download. | Once it is starved, its packets are those of a download in pieces. A trial as a film would not show a rest until its buffer had filled. Timing rests from the last acknowledgement would only move the threshold, and counting all pieces as film would give updates a film's share. |
+| A weight under 1 does little for offloaded packets. | A queue that splits them, which would replace that household's fq_codel and put its calls behind its downloads. Nesting the two needs a kernel with fq_codel to test on. |
+| A household to which a whole pool is routed can fill the gate's table. | A limit for each next router. That would also hit a router that really has the pool's households behind it, and a slow forger would pass a limit on the rate. |
+| Any machine beside an IPv6 sender behind a router can use its grant. | Counting only the address that asked, which silently takes the grant from a sender that has two. `?source=` does that by choice. |
+| A home does not notice that its firewall drops a stream with a `match`. | A second copy of the streams' maps before the firewall, since those packets have no mark yet. |
 | A router whose relay has stopped costs its neighbours base packets. | It could keep its last fence, at the cost of its households' speed. |
 | A reroute onto a channel full of downloads loses packets for a second. | A standing fence on every channel, which would slow households where no stream runs. |
 | A stream to a public address that was never routed or listed is `active`. | Refusing it, and with it every upload to the internet, which looks the same. |
