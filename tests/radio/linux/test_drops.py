@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from airfare.client import Sender
-from airfare.model.marks import ADAPTIVE_MARK
+from airfare.model.marks import ADAPTIVE_MARK, MARKS
 from airfare.model.stream import State
 from airfare.protocol.ports import RouteQuery
 from airfare.radio.linux.drops import Drops
@@ -72,8 +72,9 @@ def test_a_stream_stalls_for_as_long_as_a_firewall_on_its_path_drops_its_packets
         ("output priority raw", "udp dport 5000 numgen inc mod 5 != 4 drop", "filter", False),
         ("output priority raw", "udp dport 5000 udp dport set 5002", "filter", False),
         ("output priority raw", "udp dport 5000 udp sport set 80", "filter", False),
+        ("output priority raw", "udp dport 5000 udp sport set 80 udp dport set 5002", "filter", False),
     ],
-    ids=["all", "another's", "most", "translated", "all early", "most early", "rewritten", "source rewritten"],
+    ids=["all", "another's", "most", "translated", "all early", "most early", "rewritten", "source rewritten", "both"],
 )
 def test_a_stream_counts_as_dropped_only_if_none_of_its_own_packets_passes(bench, to, hook, rule, kind, is_dropped):
     async def story(enforcer):
@@ -87,6 +88,24 @@ def test_a_stream_counts_as_dropped_only_if_none_of_its_own_packets_passes(bench
             assert enforcer.drops.include(RouteQuery(to, None, ours.stream.packets), kernel) == is_dropped
 
     wall(bench.here, hook, rule, kind)
+    bench.run(story)
+
+
+def test_an_early_drop_of_one_viewers_packets_is_noticed_although_their_socket_serves_another(bench):
+    async def story(enforcer):
+        enforcer.resume(sessions := [session(4000, port=port) for port in (5000, 5001)])
+        await applied(enforcer)
+        with udp_socket(bench.here, V4) as out:
+            out.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, MARKS[0] << 2)
+            for port in (5000, 5001) * 10:
+                with contextlib.suppress(PermissionError):
+                    out.sendto(bytes(1200), (V4, port))
+        await enforcer.drops.read(), await enforcer.drops.read()
+        with contextlib.closing(Kernel()) as kernel:
+            queries = (RouteQuery(V4, None, each.stream.packets) for each in sessions)
+            assert [enforcer.drops.include(each, kernel) for each in queries] == [True, False]
+
+    wall(bench.here, "output priority raw", "udp dport 5000 drop")
     bench.run(story)
 
 

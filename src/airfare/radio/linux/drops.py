@@ -3,8 +3,8 @@
 A chain before the firewall notes a stream's packet in a set, and a chain after it takes the note away. So a note that
 lasts means that none has passed since, whatever the rule. The stream then has no route here, and stalls.
 
-NAT may change a packet's destination in the chains that run earlier. So there a packet is noted only if none from its
-source address and port has lately come out of them.
+NAT may change a packet's addresses in the chains that run earlier, and a note would then never be taken away. So there
+a packet is noted only if none of its flow has lately come out of them, and no stream's packet has come out changed.
 
 A stalled sender may send nothing that could pass. So a note also ends when nftables' rules change, or after a while.
 """
@@ -92,15 +92,22 @@ def watching_rules() -> Ruleset:
 
 
 def _early_rules(hook: str, marks: str, noting: Sequence[str]) -> Ruleset:
-    """A source stays in `left` for longer than in `came`, so its first packet after a rest is not noted either."""
+    """A flow stays in `left` for longer than in `came`, so its first packet after a rest is not noted either."""
     sets, coming, leaving = dict[str, NamedSet](), [], []
     for version, header in HEADERS.items():
-        source, came, left = f"{header} saddr . th sport", f"came_{hook}{version}", f"left_{hook}{version}"
-        fields = f"type ipv{version}_addr . inet_service"
-        sets |= {came: fleeting_set(fields, PASSED_MS), left: fleeting_set(fields, PASSED_MS + 100)}
-        coming.append(f"{header} dscp {marks} {source} @{came} {source} != @{left} jump noting_{hook}")
-        coming.append(f"{header} dscp {marks} update @{came} {{ {source} }}")
-        leaving.append(f"{source} @{came} update @{left} {{ {source} }}")
+        came, sources, left, changed = (f"{each}_{hook}{version}" for each in ("came", "sources", "left", "changed"))
+        source, end = f"{header} saddr . th sport", f"ipv{version}_addr . inet_service"
+        flow, is_marked = f"{source} . {header} daddr . th dport", f"{header} dscp {marks}"
+        sets |= {
+            came: fleeting_set(f"type {end} . {end}", PASSED_MS),
+            sources: fleeting_set(f"type {end}", PASSED_MS),
+            left: fleeting_set(f"type {end} . {end}", PASSED_MS + 100),
+            changed: fleeting_set("type inet_proto", PASSED_MS + 100),
+        }
+        coming.append(f"{is_marked} {flow} @{came} {flow} != @{left} meta l4proto != @{changed} jump noting_{hook}")
+        coming.append(f"{is_marked} update @{came} {{ {flow} }} update @{sources} {{ {source} }}")
+        leaving.append(f"{flow} @{came} update @{left} {{ {flow} }} accept")
+        leaving += [f"{each} update @{changed} {{ meta l4proto }}" for each in (is_marked, f"{source} @{sources}")]
     chains = {
         f"noting_{hook}": Chain(noting),
         f"first_{hook}": Chain(coming, f"{hook} priority {FIRST}"),
