@@ -12,3 +12,7 @@ Trains of probes keep it from climbing into a fade that goes on. Where they cann
 **Cost.** On a weak link that trains cannot time, each try overloads it for 2 to 5 s, and can cost a few base packets.
 
 **Test.** `test_a_lone_stream_has_its_top_layer_30_s_after_a_fade` and the next two, in `tests/radio/capacity/test_bridged_fades.py`.
+
+**A bug in these fixes.** A tester dipped a link of 50 Mbps to 0.6 for 3 s, under a stream of 1,000 kbps. The cuts were now deep enough to follow that, and since nothing then filled the link, it stayed at 1.2 Mbps and refused starts.
+A link that trains or an overflow have taken to under half of its first capacity now returns at once to what two later trains show, if that is at least double. That is at most 22 Mbps. A relapse within a minute makes the next return wait 15 s, and each further one four times as long.
+Returning only after trains had proved the fade left dips of 6 to 10 s stuck in the model. So an overflow counts too. The cost is that a shaper whose burst holds a whole train makes a lasting fade seem over, which is now an expected failure.

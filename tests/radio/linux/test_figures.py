@@ -109,14 +109,18 @@ def test_a_tail_has_the_figure_of_a_relay_that_stopped_before_this_one_started(t
 
 
 @pytest.mark.parametrize("saved", [b"", b"\x81\xc4\x01a\xa1\xff", bytes(40)])
-def test_a_router_with_no_figure_counts_as_slow_for_apps_and_slows_no_gate(tmp_path, saved):
+def test_a_router_with_no_figure_slows_nobody_and_is_counted_whatever_was_saved(tmp_path, saved):
     (tmp_path / "relays").write_bytes(saved)
     interface = sector(tmp_path, "farm 30")
     interface.note_plain_routers({"tail": PlainRouter("via hill", KernelRoute(1, ADDRESSES["hill"]))})
     asyncio.run(interface.measure(100))
-    assert interface.first_hop("tail", is_shaped=False).kbps == 5000
-    assert interface.first_hop("tail", is_shaped=False, has_only_households=True).kbps > 1e6
+    assert interface.first_hop("tail", is_shaped=False).kbps > 1e6
     assert interface.unlisted_routers() == {"via hill"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one capacity bounds both starts and households")
+def test_a_router_with_no_figure_has_no_room_for_a_gigabit_of_base_layers(tmp_path):
+    assert sector(tmp_path, "farm 30").first_hop("tail", is_shaped=True).kbps < 1e6
 
 
 def test_a_stopped_relays_own_address_is_reached_through_its_router(tmp_path):
@@ -133,3 +137,12 @@ def test_a_slow_router_whose_relay_has_stopped_is_fenced_by_its_own_figure(tmp_p
     interface.mesh_ways = {KernelRoute(1, ADDRESSES[name]) for name in ("farm", "hill")}
     before, after = (fence_beside_a_base_layer(each, {"hill": 20_000}) for each in (running, interface))
     assert 0.9 * before < after <= 5000
+
+
+@pytest.mark.parametrize("others", ["50", "farm 50"])
+def test_a_routers_own_line_comes_before_that_of_its_former_relay(tmp_path, others):
+    interface = sector(tmp_path, f"{others}\nvia farm 3", "farm")
+    interface.look_around(100, {})
+    interface.note_plain_routers({"tail": PlainRouter("via farm", KernelRoute(1, ADDRESSES["farm"]))})
+    asyncio.run(interface.measure(100))
+    assert interface.first_hop("tail", is_shaped=False).kbps == 3000

@@ -8,6 +8,7 @@ fade is, and whether it goes on, without sending video into it.
 """
 
 import math
+from collections import deque
 from itertools import pairwise
 
 PADDING_BYTES = 1370  # It makes a probe as long as the longest control datagram.
@@ -53,6 +54,7 @@ class Trains:
         self._kbps = math.inf  # the most that the link can carry, by the last train
         self._earlier_kbps = math.inf  # the same by the one before
         self._sent_at = self._judged_at = -math.inf
+        self._carried: deque[tuple[float, float]] = deque([(-math.inf, 0)] * 2, 2)
         self._out: set[int] = set()
         self._arrivals_ms: list[int] = []
 
@@ -60,6 +62,11 @@ class Trains:
     def most_kbps(self) -> float:
         """The lower of what the last two trains have shown."""
         return min(self._kbps, self._earlier_kbps)
+
+    @property
+    def carried(self) -> tuple[float, float]:
+        """When the earlier of the last two left, and the least kbps at which both have arrived."""
+        return self._carried[0][0], min(kbps for _, kbps in self._carried)
 
     def proven_kbps(self, now: float) -> float:
         """What both have shown, if the last one is recent."""
@@ -83,15 +90,18 @@ class Trains:
         self._out = set()
         if len(self._arrivals_ms) <= TIMED_GAPS:
             return
+        timed_ms = sorted(self._arrivals_ms)[-TIMED_GAPS - 1 :]
+        longest_ms = timed_ms[-1] - timed_ms[0] + ROUNDING_MS
+        self._carried.append((self._sent_at, 1000 * PADDED_KBIT * TIMED_GAPS / longest_ms))
         self._earlier_kbps = self._kbps
-        self._kbps, self._judged_at = _most_kbps(sorted(self._arrivals_ms)), self._sent_at
+        self._kbps, self._judged_at = _most_kbps(timed_ms), self._sent_at
         if math.isinf(self._kbps) != math.isinf(self._earlier_kbps):
             self.due = self._sent_at  # The next one bears it out, or not.
 
 
 def _most_kbps(arrivals_ms: list[int]) -> float:
     """Uneven gaps show a hiccup, and no rate."""
-    gaps_ms = [later - earlier for earlier, later in pairwise(arrivals_ms)][-TIMED_GAPS:]
+    gaps_ms = [later - earlier for earlier, later in pairwise(arrivals_ms)]
     if sum(gaps_ms) < LEAST_SPAN_MS or max(gaps_ms) > EVEN * min(gaps_ms) + ROUNDING_MS:
         return math.inf
     return 1000 * PADDED_KBIT * len(gaps_ms) / (sum(gaps_ms) - ROUNDING_MS)

@@ -96,6 +96,7 @@ class Prober:
             self._lost,
             presumed_s=delay_s - self._delay_s,
             most_kbps=self._trains.most_kbps - WITNESSES_KBPS,
+            carried=self._trains.carried,
             proven_kbps=self._trains.proven_kbps(now) - WITNESSES_KBPS,
         )
         self._delivered = self._lost = 0

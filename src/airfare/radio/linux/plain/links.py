@@ -16,7 +16,6 @@ from msgspec.structs import replace
 from airfare.model.status import RadioStatus
 from airfare.model.stream import DeadEnd
 from airfare.protocol.ports import Crossing, Link, LinkUse
-from airfare.radio.capacity.autorate import IDLE
 from airfare.radio.linux.datapath.channel import Channel
 from airfare.radio.linux.forwarding import parse_address
 from airfare.radio.linux.interface import Inlet, Interface, PlainRouter
@@ -68,9 +67,8 @@ class PlainLinks:
         shapes: bool,
     ) -> None:
         """`on_news` is called when a route may have come to lead elsewhere."""
-        self.crossings: Sequence[Crossing] = ()  # The radio keeps these three up to date.
+        self.crossings: Sequence[Crossing] = ()  # The radio keeps these two up to date.
         self.uses: Mapping[str, LinkUse] = {}
-        self.households_only: Collection[str] = ()  # the links whose streams are all a gate's
         self._gaps, self._pinger, self._interceptor = gaps, Pinger(), Interceptor()
         self._exits: dict[str, Interface] = {}  # of the links in the last survey
         self._measured: set[str] = set()  # those of them whose first hops had their figures, if they have any
@@ -144,8 +142,7 @@ class PlainLinks:
             interface.far_relays = {name: relay.says for name, (relay, its) in far.items() if its is interface}
         links, self._measured = {}, {name for name, each in self._exits.items() if not each.awaits_figure(name)}
         for name, interface in self._exits.items():
-            has_only_households = name in self.households_only and self.uses.get(name, IDLE).lent
-            link = interface.first_hop(name, is_shaped=self._shapes, has_only_households=has_only_households)
+            link = interface.first_hop(name, is_shaped=self._shapes)
             if name not in far and (router := self._scout.routers.get(ways[name])) and router.is_silent(now):
                 link = replace(link, kbps=0)
             if plain := self._links.get(name):
