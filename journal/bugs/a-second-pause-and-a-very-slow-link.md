@@ -8,4 +8,6 @@
 
 **Tries.** With only that, the slow link reached 473 of 500 and began again. Subscriptions that had lapsed and been sent twice had used up the paced ones, so the last came in a burst. A lapsed one now gives its turn back.
 
+**Cost.** The slow pace stays although the link recovers. After a dip to 32 kbps, a tester's senders once took 32 s to resume, against 9 s before.
+
 **Test.** `tests/client/test_feed.py`.

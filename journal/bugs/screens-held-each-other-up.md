@@ -8,4 +8,6 @@
 
 **Cost.** A change to a lighter title gives its air back up to 15 s later.
 
+**Still open.** The longer ladder needs a new stream, and so room for the first screen's base layer twice.
+
 **Test.** `tests/video/test_kept_places.py`.

@@ -10,4 +10,6 @@
 
 **Tries.** At first a stream that had just replaced another had no entry for a quarter of a second. It now inherits one.
 
+**What a tester of the fix found.** Two titles with the same rates became one screen, so each entry now names its title. Unmanaged viewers waited like newcomers, so that is saved too. A film's variant that was opened by itself got the ladder of an earlier viewing, so only live playlists do now.
+
 **Test.** `tests/video/test_kept_places.py`.

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 from aiohttp import web
 
-from airfare.model.stream import State
+from airfare.model.stream import DeadEnd, State, Why
 from airfare_video.memory import Memory
 from airfare_video.sources.outage import Outage
 from airfare_video.state import state_folder
@@ -14,7 +14,7 @@ from airfare_video.viewers.booking import Terms
 from tests.video.home import Home, fetch, in_a_loop, origin, server, until, until_told
 from tests.video.test_interventions import TERMS, after_a_restart
 from tests.video.test_streams import NarrowPath, write_one_rendition
-from tests.video.test_true_bookings import last_base_kbps, server_of
+from tests.video.test_true_bookings import last_base_kbps, server_of, write_lone_playlist
 
 
 @pytest.fixture
@@ -110,12 +110,14 @@ async def test_a_viewer_keeps_its_stream_while_the_server_behind_the_origin_is_d
 
 @pytest.mark.slow
 @in_a_loop
-async def test_a_viewer_keeps_its_stream_while_tcp_backs_off_after_a_broken_path(title):
+async def test_a_viewer_keeps_its_stream_while_tcp_backs_off_after_a_long_break_and_a_short_one(title):
     async with origin(title, home := Home(), terms=Terms(idle_s=2)) as player:
         await fetch(player, "/low-01.m4s")
         home.grant(State.STALLED)
-        await asyncio.sleep(8)
-        home.grant(State.ACTIVE, 500)
+        await asyncio.sleep(10)
+        for state, kbps in (State.ACTIVE, 500), (State.STALLED, 0), (State.ACTIVE, 500):
+            home.grant(state, kbps)
+            await asyncio.sleep(0.5)
         await asyncio.sleep(5)
         assert home.running()
 
@@ -141,6 +143,67 @@ async def test_a_households_ladder_has_a_layer_that_just_carries_the_base_layers
         await until(lambda: any(1500 in dict(start["ladder"]) for start in home.starts.values()))
 
 
+@pytest.mark.slow
+@in_a_loop
+async def test_a_viewer_that_has_left_gives_its_air_back_although_the_server_fails_another(title, monkeypatch):
+    async def files(request):
+        name = request.match_info["name"]
+        return web.Response(status=502) if name == "broken.mpd" else web.FileResponse(title / name)
+
+    monkeypatch.setattr("airfare_video.sources.outage.UNANSWERED_S", 0)
+    monkeypatch.setattr("airfare_video.viewers.audience.LOOKUP_S", 0)
+    async with server(files) as url, origin(url, home := Home(), terms=Terms(idle_s=1)) as player:
+        await fetch(player, "/low-01.m4s")
+        while home.running():
+            await player.head("/to/other/broken.mpd"), await asyncio.sleep(0.2)
+
+
+@in_a_loop
+async def test_after_a_restart_a_viewer_that_was_unmanaged_waits_for_nobody(title, saved):
+    async with origin(title, home := Home(), terms=TERMS) as player:
+        await fetch(player, "/to/far/low-01.m4s")
+        home.kbps, home.refusal, home.dead_end = None, Why.UNREACHABLE, DeadEnd.LOCAL
+        await fetch(player, "/to/near/low-01.m4s"), await fetch(player, "/to/far/screen/b/manifest.mpd")
+        await until(lambda: any(len(each.screens) == 2 for each in saved))
+    async with origin(title, after_a_restart(home), terms=TERMS) as player:
+        assert await fetch(player, "/to/near/low-02.m4s")
+
+
+@in_a_loop
+async def test_after_a_restart_two_titles_with_the_same_rates_count_as_two_screens(tmp_path, saved):
+    write_one_rendition(tmp_path / "a", 340_000), write_one_rendition(tmp_path / "b", 340_000)
+    async with server_of(tmp_path) as url:
+        async with origin(url, Home(), terms=TERMS) as player:
+            await fetch(player, "/a/manifest.mpd"), await fetch(player, "/b/manifest.mpd")
+        async with origin(url, Home(), terms=TERMS) as player:
+            await fetch(player, "/a/low-02.m4s"), await player.head("/b/low-02.m4s")
+            await until(lambda: any(len(each.screens) == 2 for each in saved))
+
+
+@in_a_loop
+async def test_a_films_variant_that_is_opened_by_itself_does_not_get_the_ladder_of_an_earlier_viewing(tmp_path):
+    write_lone_playlist(top := tmp_path / "1600.m3u8", 1600)
+    top.write_text(top.read_text() + "#EXT-X-ENDLIST\n")
+    variants = (f"#EXT-X-STREAM-INF:BANDWIDTH={kbps}000\n{kbps}.m3u8\n" for kbps in (400, 1600))
+    (tmp_path / "master.m3u8").write_text("#EXTM3U\n" + "".join(variants))
+    async with server_of(tmp_path) as url:
+        for opened in "/master.m3u8", "/1600.m3u8":
+            async with origin(url, home := Home(), terms=TERMS) as player:
+                await fetch(player, opened), await player.head("/1600.ts")
+    assert last_base_kbps(home) == 2000
+
+
+@pytest.mark.xfail(strict=True, reason="A new stream cannot take over the airtime of the one that it replaces.")
+@in_a_loop
+async def test_a_second_screen_gets_a_layer_although_the_path_has_no_room_for_the_first_ones_base_twice(tmp_path):
+    write_one_rendition(tmp_path / "heavy", 740_000), write_one_rendition(tmp_path / "light", 340_000)
+    async with origin(tmp_path, home := NarrowPath(), terms=TERMS) as player:
+        await fetch(player, "/screen/tv/heavy/low-01.m4s"), await fetch(player, "/screen/phone/light/manifest.mpd")
+        await until(lambda: len(home.starts) > 1)
+        await asyncio.sleep(1)
+        assert home.running()[-1]["ladder"][-1][0] >= 1500
+
+
 def test_an_outage_ends_with_an_answer_or_when_nobody_asks_or_after_ten_minutes(monkeypatch):
     def is_on_after(*asked_at, now, is_answered=False):
         outage = Outage()
@@ -149,7 +212,7 @@ def test_an_outage_ends_with_an_answer_or_when_nobody_asks_or_after_ten_minutes(
         if is_answered:
             outage.note_answer()
         clock.now = now
-        return outage.is_on
+        return outage.began_at < now
 
     clock = SimpleNamespace(now=0, monotonic=lambda: clock.now)
     monkeypatch.setattr("airfare_video.sources.outage.time", clock)

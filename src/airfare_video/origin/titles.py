@@ -5,13 +5,14 @@ from contextlib import AbstractAsyncContextManager, suppress
 from dataclasses import replace
 from functools import partial
 from os.path import commonprefix
+from typing import NamedTuple
 
 from aiohttp import web
 from yarl import URL
 
 from airfare.model.ladder import Ladder
 from airfare_video.errors import Missing, VideoError
-from airfare_video.manifests import names
+from airfare_video.manifests import hls, names
 from airfare_video.manifests.names import Mark, Role, TrackName
 from airfare_video.manifests.title import (
     HEADROOM,
@@ -38,6 +39,11 @@ from airfare_video.viewers.viewer import Viewer
 
 MAX_SEARCHED = 16
 """Of the manifests in one folder, those with the most similar names are searched for a file."""
+
+
+class Watched(NamedTuple):
+    title_checksum: int
+    ladder: Ladder
 
 
 class Titles:
@@ -104,7 +110,7 @@ class Titles:
         title = title.main_picture if mark else title
         viewer = ask.household.viewer(ask.screen, player, title, partial(Bid.of_player, headroom=headroom))
         for path in *_playlists(title)[:MAX_SEARCHED], title.folder:
-            self._memory.put(_key(ask, path), viewer.bid.ladder)
+            self._memory.put(_key(ask, path), Watched(title.checksum, viewer.bid.ladder))
         return viewer
 
     async def viewer_of_file(self, ask: Ask) -> Viewer:
@@ -148,19 +154,20 @@ class Titles:
 
     async def _viewer_without_manifest(self, ask: Ask) -> Viewer:
         """The playlist is a title by itself, or this origin has restarted since the player read its manifest."""
+        watched = await self._watched_before_pause(ask)
         known = ask.household.viewers_at(ask.screen)
         if listers := [each for each in known if _has_playlist(each.title, ask.ref)]:
             return listers[0]
         is_playlist = suffix_of(ask.ref) == ".m3u8"  # A segment may end a pause, but this may open another title.
-        earlier = before_pause = self._ladder_before_pause(ask)
+        earlier = watched.ladder if watched else None
         if not (earlier or any(each.title.renditions for each in known)):
             reservation = ask.household.reservation
             earlier = known[0].bid.ladder if known else await reservation.ladder_before_restart(not is_playlist)
         title = Title(ask.ref, (), assumed_kbps=tuple(max(1, int(kbps / HEADROOM)) for kbps, _ in earlier or ()))
-        if before_pause and (is_playlist or not any(each.title.renditions for each in known)):
+        if watched and (is_playlist or not any(each.title.renditions for each in known)):
             # All the tracks of that title share one viewer.
-            resumed = (each.title for each in known if each.title.assumed_kbps == title.assumed_kbps)
-            return self.viewer(ask, next(resumed, title))
+            resumed = (each.title for each in known if each.title.checksum == watched.title_checksum)
+            return self.viewer(ask, next(resumed, replace(title, stands_for=watched.title_checksum)))
         if is_playlist and not self.catalogue.source.transcodes:
             kbps = (await self.catalogue.samples.of(ask.ref, ask.ref, ask.credentials)).latest_kbps
             had_tracks = earlier and not is_from_a_sample(earlier)
@@ -172,9 +179,13 @@ class Titles:
         viewers = ask.household.viewers_at(ask.screen)  # Another request may have made one meanwhile.
         return viewers[0] if viewers else self.viewer(ask, title)
 
-    def _ladder_before_pause(self, ask: Ask) -> Ladder | None:
-        paths = [path_of(ask.ref)] if suffix_of(ask.ref) == ".m3u8" else folders_of(ask.ref)
-        return next(filter(None, (self._memory.get(_key(ask, path), Ladder) for path in paths)), None)
+    async def _watched_before_pause(self, ask: Ask) -> Watched | None:
+        """Only a live player resumes with a playlist. Whoever begins with a film's has opened that by itself."""
+        is_playlist = suffix_of(ask.ref) == ".m3u8"
+        paths = [path_of(ask.ref)] if is_playlist else folders_of(ask.ref)
+        watched = next(filter(None, (self._memory.get(_key(ask, path), Watched) for path in paths)), None)
+        is_film = watched and is_playlist and hls.END in await self.catalogue.read(Part(ask.ref), ask.credentials)
+        return None if is_film else watched
 
     async def _title_that_lists(self, ask: Ask, manifests: list[str]) -> Title | None:
         """If none is found to list a segment, it is the one whose name is most like the segment's."""

@@ -1,4 +1,4 @@
-"""Tells whether a server is down. Viewers who fetch nothing meanwhile have not stopped watching."""
+"""Tells whether a server is down. Viewers who ask in vain meanwhile have not stopped watching."""
 
 import math
 import time
@@ -15,9 +15,10 @@ class Outage:
         self._first_asked_at = self._last_asked_at = -math.inf  # since the last answer
 
     @property
-    def is_on(self) -> bool:
+    def began_at(self) -> float:
+        """Infinity if there is none."""
         ends_at = min(self._last_asked_at + ASKED_WITHIN_S, self._first_asked_at + LONGEST_S)
-        return self._first_asked_at + UNANSWERED_S < time.monotonic() < ends_at
+        return self._first_asked_at if self._first_asked_at + UNANSWERED_S < time.monotonic() < ends_at else math.inf
 
     def note_request(self) -> None:
         if (now := time.monotonic()) > self._last_asked_at + ASKED_WITHIN_S:

@@ -59,7 +59,7 @@ class Samples:
         is_same = recent and hash(text) == last.ended_text
         if not (kbps := last.latest_kbps if is_same else await self._measure(playlist, text, headers)):
             return Sample()
-        is_live = b"#EXT-X-ENDLIST" not in text
+        is_live = hls.END not in text
         sample = self._samples[key] = Sample(recent | {now: kbps}) if is_live else Sample({now: kbps}, hash(text))
         if len(self._samples) > MAX_SAMPLED:
             del self._samples[next(iter(self._samples))]

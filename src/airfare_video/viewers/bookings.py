@@ -187,6 +187,10 @@ class Bookings:
         if booking.was_admitted:
             self._interventions.note_viewing(booking.stream, booking.status is not Status.PREEMPTED, screens)
 
+    def note_need_of_air(self, booking: Booking, needs_air: bool) -> None:
+        if booking.status is not Status.STARTING:
+            self.memory.put(booking.recipient, needs_air)
+
     def note_leaving(self, place: Place) -> None:
         self._interventions.note_leaving(Recipient.at(place.address, place.to))
 

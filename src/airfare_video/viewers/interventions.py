@@ -176,7 +176,9 @@ class Interventions:
         self._memory.put(stream.name, Viewing(False, has_air, screens, self[Recipient.of(stream)].limit))
 
     def is_air_owed_to_others(self, recipient: Recipient) -> bool:
-        return not self[recipient].is_owed_air and any(each.is_owed_air for each in self._all.values())
+        """A household that was last served unmanaged takes nobody's."""
+        is_exempt = self[recipient].is_owed_air or self._memory.get(recipient, bool) is False
+        return not is_exempt and any(each.is_owed_air for each in self._all.values())
 
     def forget_old(self, in_use: Container[Recipient]) -> None:
         now = time.monotonic()
