@@ -80,3 +80,16 @@ def test_a_film_that_sends_less_than_its_grant_leaves_most_spare_airtime_to_anot
         wait(simulation, 4)
         assert costs["ab"][0].spare == pytest.approx(part * 0.75, abs=0.03)
         assert costs["cb"][0].spare > 0 and costs["ab"][0].spare + costs["cb"][0].spare <= 0.75
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both of a household's streams count as borrowers")
+def test_a_stream_that_replaces_another_leaves_other_homes_their_loans():
+    simulation, costs = watched(link("ab", 40), link("bc", 40))
+    spares = []
+    for name in "cb", "ab", "ab again":
+        ask(
+            simulation, name[0], Start(Stream(name, "b", ((TOKEN_KBPS, 50.0),), 0, match=Match(borrows=Borrowing.LAST)))
+        )
+        wait(simulation, 4)
+        spares.append(costs["cb"][0].spare)
+    assert spares[2] >= 0.95 * spares[1]
