@@ -9,6 +9,7 @@ A loss, or a relay on the way that is paused or starved, all have that effect.
 
 **The fix.** A first reading, and each fall, carries the guard's uptime. The steward compares that with the quickest such report of the session, and dates the fall back by whatever exceeds 0.2 s.
 No wall clock is used, and the two clocks may drift by a thousandth.
+A tester of the fix showed that this allowance ate up the comparison after seven minutes with no fall. So answers to the roll carry the uptime too, in three more bytes.
 
 **The cost.** About 15 bytes in each report of a fall. One simulated evening (seed 8301) shows no cost of this and the four fixes that followed it:
 
