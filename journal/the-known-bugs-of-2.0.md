@@ -85,8 +85,8 @@ The same was done at `23ea3071`, again with no promise broken. In the third pair
 Of 5,200 runs from seed 72000000, 17 were wrong and 3 late. None is traced. The unanswered starts, the stale rates in harsh air and the dips before a start look like known issues.
 Seeds 72002872, 72003409, 72004097 and 72004307 pass at `7ae0cc0f`, which had a milder judge and other timing.
 
-Since then, [72003374](bugs/a-dead-rivals-answer-cleared-a-start.md), [72004097](bugs/a-late-report-got-a-full-grace.md), [72004307](bugs/a-guard-waited-for-a-remote-steward.md) and [100061600489](bugs/a-preemption-on-half-a-fade.md) have been fixed, and [72002872](bugs/a-radio-heard-through-a-partition.md) was a bug of the lab.
-The four dips and 100061300003 are [traced and open](bugs/what-is-left-of-admission-and-overloads.md).
+Since then, [72003374](bugs/a-dead-rivals-answer-cleared-a-start.md), [72004097](bugs/a-late-report-got-a-full-grace.md) and [72004307](bugs/a-guard-waited-for-a-remote-steward.md) have been fixed, and [72002872](bugs/a-radio-heard-through-a-partition.md) was a bug of the lab.
+The four dips and 100061300003 are [traced and open](bugs/what-is-left-of-admission-and-overloads.md). So is [100061600489](bugs/a-preemption-on-half-a-fade.md), whose fix was undone.
 
 | seed | mesh | first breach |
 | --- | --- | --- |

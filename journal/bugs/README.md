@@ -139,7 +139,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [One dead replica after a power cut stalled all of a gateway's streams](a-power-cut-stalled-a-gateway.md)
 - [A preempted stream went on blaming a group that had room](a-preempted-stream-blamed-the-wrong-group.md)
 - [A stream that is preempted on its new route has two seats in one group](a-preempted-stream-had-two-seats.md)
-- [A steward preempted on half of a fade, and a new one waited through several](a-preemption-on-half-a-fade.md)
+- [A steward preempted on half of a fade](a-preemption-on-half-a-fade.md)
 - [A layered start through a proxy bound nothing](a-proxied-layered-start-bound-nothing.md)
 - [A pulse waited through two pauses](a-pulse-waited-through-two-pauses.md)
 - [A tail's queue of over 3 s was not learned](a-queue-of-over-3-s-was-not-learned.md)

@@ -196,3 +196,24 @@ def test_a_junior_steward_thins_its_faded_link_although_a_far_senior_plans_the_g
     starts = [start(3 + n / 10, "hv", name, "news") for n, name in enumerate(STREAMS)]
     simulation, _ = kept_promises(mesh(links, start(1, "cy", "rival"), *starts, duration_s=FADE_AT + 5))
     assert [simulation.relay(relay).status().stewards[1] for relay in "cj"] == ["s", "j"]
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_three_quick_falls_at_a_border_of_zones_preempt_no_stream_that_fits(seed):
+    links = (
+        "ab",
+        "ac",
+        "bd",
+        "de",
+        "gh",
+        link("ef", ((0, 40), (17.08, 6))),
+        link("fg", ((0, 40), (16.69, 24), (17.35, 4.8))),
+    )
+    ladders = LADDERS | {"big": ((2000, 60.0), (4000, 80.0)), "mid": ((1000, 60.0),)}
+    starts = [start(0.4, "cg", "s0", "big"), start(0.96, "fd", "s8", "mid"), start(0.98, "fe", "fits")]
+    starts += start(1.77, "eh", "s1", "big"), start(1.99, "gb", "s2"), start(2.14, "df", "s7", "mid")
+    starts += start(2.36, "fe", "s6", "mid"), start(3.49, "cb", "s9", "news"), start(3.57, "hb", "s3")
+    scenario = mesh(
+        links, *starts, start(3.94, "fc", "s5"), ladders=ladders, control=Control(150, 10), seed=seed, duration_s=22
+    )
+    assert {rate.state for rate in rates(kept_promises(scenario)[1], "fits")} == {State.ACTIVE}

@@ -266,9 +266,7 @@ class Allocator:
         slack_s = c.FIRST_CUT_BY_S - path.facts.delay_s
         due = self.inherited_fall_at + slack_s
         if self._clock.now < due and not self._knows_all_rivals_of(path):
-            dropped_at = max(link.readings.dropped_at for link in group.links)
-            has_fallen_again = dropped_at > self.inherited_fall_at + c.OTHER_WAY_S
-            return -math.inf if has_fallen_again else due
+            return due
         fell_at, heard_by = preemption.one_sided_fade(group, self._clock.now)
         began_at = min(fell_at, self._overloads.began_at(group))
         return min(heard_by, began_at + slack_s - path.facts.delay_s)  # which leaves time for a second preemption
