@@ -35,3 +35,24 @@ Going on without such a permit would give up the rule that keeps two stewards fr
 **Why `test_bursts.py` passes by its seeds.** The latest answers are nearly all refusals. A start may not be refused for others that are only pending, so it waits until the last seat has been taken, by a start that may itself be waiting in another zone.
 In `scramble(66)`, the simulator's seeds 60 to 67 give longest waits of 7.7 to 10.6 s, with 5% of datagrams lost. The promised 10 s lies inside that spread, so any change in which datagrams are lost can cross it.
 [The chain of six preempted streams](a-chain-of-preempted-streams.md) in `test_close_calls.py` is as close to its 10 s. Neither it nor the backlog tests were measured again.
+
+## On real processes
+
+Each row is one run of `make outside SEED=232027`, after falls came to be [dated by their guards](a-late-report-got-a-full-grace.md).
+
+| run | cores | result |
+| --- | --- | --- |
+| `bad-air` | 2, shared with other work | An overload of 2.5 s after three deep fades, as before. |
+| `bad-air` | 5 | Every promise was kept. |
+| `fade-on-the-eighth-hop` | 2, 99% busy | No overload was too long. One cut missed the run's own limit by 0.02 s. |
+| `lost-disks-and-new-names`, `faults-that-overlap` | 2 | No false preemption, which K15 had been. One start was 1 s late. |
+
+The simulator replayed the streams and fades of that overload. It lasted 1.0 s with instant processors, 1.2 s at 2 ms an event, and 1.6 to 1.8 s at 5 ms. So a lack of processor time is the likely cause.
+
+## Fresh chaos
+
+| first seed | runs | wrong | late |
+| --- | --- | --- | --- |
+| 83001000 | 700 | 83001612, [since fixed](new-stamps-raised-a-price.md) | |
+| 83002000 | 700 | 83002450, an unanswered start; 83002633, a stale rate in harsh air | |
+| 100083000000, aimed at stewards | 300 | 100083000048 and 100083000281, whose starts waited 20 and 21 s | 100083000130, 100083000197 and 100083000234, which are late at `8b693ecc` too |
