@@ -59,3 +59,22 @@ class Outwaiting(Story):
             world.repair()
         retry = Start(stream_of(start.name, start.value), waited_s=2 * REMEMBER_S)
         world.expect(world.homes["h"].may_have_been_stopped(retry), True, "a late retry undoes a stop")
+
+
+class Forgetting(Story):
+    """A stop is forgotten and its name is used at once. Only one replica hears of either before the home crashes."""
+
+    def play(self) -> None:
+        super().play()
+        world = self.world
+        assert world.ask("h", Request("stop", "reused"))[1].is_final
+        world.ten_minutes("h")
+        start = world.request("start", "reused")
+        while number := world.attempt("h", start, is_awaited=False).number:
+            start = start._replace(number=number)
+        world.links["h"] = frozenset([self.rng.choice(world.nodes)])
+        self.leak("h")
+        self._restart_with_others("h", set())
+        world.ask("h", start)
+        world.repair()
+        world.probe("h", {start.name}, [])
