@@ -110,9 +110,11 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A live manifest changed its number of tracks](a-live-manifest-changed-its-tracks.md)
 - [A gateway with no neighbour waited for ever](a-lone-gateway-waited-for-ever.md)
 - [The sound is early after a long dropout in a `.ts` recording](a-long-dropout-in-a-ts.md)
+- [A start that had waited through a long outage was refused as cancelled](a-long-outage-cancelled-a-start.md)
 - [The origin booked a guess after a long pause, and another playlist's rate after its restart](a-long-pause-was-booked-at-a-guess.md)
 - [A history that had skipped far passed for a descendant of its rival](a-long-skip-passed-for-a-descendant.md)
 - [A start that fitted was refused beside a neighbour that had long been starved](a-long-starved-neighbour-refuses-a-start.md)
+- [A refused start could run after a lost disk](a-lost-disk-forgot-its-refusals.md)
 - [A start was refused the moment that its lease ended](a-lost-pulse-refuses-a-start.md)
 - [A stream that was stopped as lost went back into doubt](a-lost-stream-in-doubt-again.md)
 - [A manifest could be too long for a datagram](a-manifest-that-did-not-fit.md)
@@ -121,6 +123,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A missed start did not return for a follower that shows no version](a-missed-start-needed-a-version.md)
 - [A move stalled a stream although all its routes were whole](a-move-stalled-on-whole-routes.md)
 - [A moving stream is its own rival](a-moving-stream-was-its-own-rival.md)
+- [A refused start ran, because its name had been freed on one disk only](a-name-was-used-before-its-stop-was-forgotten-for-good.md)
 - [A neighbour's copy counted as read once its namesake's was](a-namesakes-copy-counts-as-read.md)
 - [A neighbour in a crash loop keeps a stream from resuming](a-neighbour-in-a-crash-loop.md)
 - [A new conflict cut streams to their base layers](a-new-conflict-cut-streams-to-their-base-layers.md)
@@ -288,6 +291,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [The origin took an abandoned stream for an operator's stop](an-abandoned-stream-passes-for-a-stop.md)
 - [A spliced advert made a title of 25 hours](an-advert-passed-for-a-wrap.md)
 - [An asker's stop that overtook its start was not saved](an-askers-stop-was-not-saved.md)
+- [An empty disk passed for a gateway that has no neighbours](an-empty-disk-passed-for-a-lone-gateway.md)
 - [A home with an empty disk issued a version that it had issued before](an-empty-disk-repeated-a-leap.md)
 - [An ended lease began again on a dead route](an-ended-lease-began-again.md)
 - [An H.264 ladder lost to a codec in which the origin cannot choose](an-h264-ladder-lost-to-another-codec.md)
@@ -299,6 +303,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [An offloaded burst loses its end](an-offloaded-burst-loses-its-end.md)
 - [An interrupted start got an `ok` with no room](an-ok-with-no-room-after-a-crash.md)
 - [A dip that was over preempted a stream that fitted](an-old-dip-preempted-a-stream.md)
+- [After a restore of a disk image, ten minutes still passed for evidence](an-old-image-waited-only-ten-minutes.md)
 - [A home booked a title's old ladder after its bitrates had changed](an-old-ladder-was-booked.md)
 - [An old stop ended a later stream with the very same request](an-old-stop-ends-a-later-stream.md)
 - [A table that 2.0.0 had left stopped all enforcement](an-older-table-stopped-enforcement.md)
@@ -309,6 +314,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A follower of an unknown name waits for ten minutes](an-unknown-name-is-held.md)
 - [A live segment that was not listed yet was garbled](an-unlisted-live-segment-was-garbled.md)
 - [A screen got nothing at an unmanaged rate](an-unmanaged-screen-gets-nothing.md)
+- [A cap that a full disk could not save kept its stream stalled](an-unsaved-cap-stalled-its-stream.md)
 - [A home that is upgraded does not know which streams were followed](an-upgraded-home-forgets-its-followers.md)
 - [An upload ceiling did not hold toward a listed household](an-upload-ceiling-toward-a-neighbour.md)
 - [A gate for uploads slowed a copy to a neighbour from 49 to 2 Mbps](an-upload-gate-slowed-a-copy-to-a-neighbour.md)

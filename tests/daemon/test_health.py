@@ -34,3 +34,9 @@ def test_a_gateway_with_no_neighbour_is_healthy_while_it_serves_a_tail():
     assert "short of processor" in trouble_of(replace(ALONE, short_of_processor=True))
     assert "no neighbour" in trouble_of(replace(ALONE, radio=RadioStatus()))
     assert "no neighbour" in trouble_of(replace(ALONE, ready=False))
+
+
+def test_a_restarted_home_is_unhealthy_for_as_long_as_its_listing_waits_for_a_neighbour():
+    simulation = play(star("xyd", *crash(9, "hx"), *restart(10, "h"), *restart(700, "x"), duration_s=720))
+    assert all("has not heard x" in trouble_at(simulation, t) for t in (30, 699))
+    assert trouble_at(simulation, 710) is None

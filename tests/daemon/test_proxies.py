@@ -113,7 +113,6 @@ def test_a_late_start_does_not_run_although_its_home_has_crashed_since_the_refus
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="Only the home's own disk has its refusals.")
 def test_a_late_start_does_not_run_although_its_home_has_lost_its_disk_since_the_refusal(tmp_path):
     with chain(tmp_path) as (home, *_):
         assert home.call("PUT", "/v1/streams/lost", TOO_LARGE)[0] == 409

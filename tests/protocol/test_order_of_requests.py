@@ -685,6 +685,14 @@ def test_a_start_that_was_first_sent_before_a_forgotten_stop_does_not_undo_it(fa
     assert ask(simulation, "a", Start(NEWS, waited_s=waited_s)).result is result
 
 
+def test_a_start_that_has_waited_through_a_long_outage_is_not_refused_for_a_stop_that_was_forgotten_before():
+    simulation = admitted()
+    assert ask(simulation, "a", Stop("s")).result is Result.OK
+    simulation.add(Crash(700, "a"), Restart(1400, "a"))
+    simulation.run_until(1405)
+    assert ask(simulation, "a", Start(NEWS, waited_s=700)).result is Result.OK
+
+
 def test_a_start_that_has_waited_for_long_is_not_refused_for_the_stop_of_another_name():
     simulation = admitted()
     assert ask(simulation, "a", Stop("s")).result is Result.OK

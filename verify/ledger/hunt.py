@@ -6,10 +6,12 @@ from typing import Any
 from verify.explorer import Model
 from verify.ledger import Stories
 from verify.ledger.outvotings import Outvoting, Overriding
+from verify.ledger.outwaitings import Forgetting, Outwaiting
 from verify.ledger.strandings import Stranding
 
 
 def cases(quick: bool) -> Iterator[Model[Any]]:
+    yield from (Stories(range(50), kind) for kind in (Forgetting, Outwaiting))
     yield Stories(range(100), Stranding)
     yield Stories(range(300), Outvoting)
     yield Stories(range(50), Overriding)

@@ -15,10 +15,10 @@ class Outwaiting(Story):
         self.rng.choice([self._hide_a_start, self._leak_a_start, self._retry_a_stopped_start])(start)
 
     def _hide_a_start(self, start: Request) -> None:
-        """Its only other copies stay off. The home knows that its disk is bad, or else those are its replicas."""
+        """Its only other copies stay off. The home's disk is empty or old, which it may not notice."""
         world, rng = self.world, self.rng
         backup, is_noticed = world.disks["h"], rng.random() < 0.5
-        savers = [rng.choice(world.nodes)] if is_noticed else rng.sample(world.nodes[:5], 1 + (len(world.nodes) > 2))
+        savers = rng.sample(world.nodes, rng.randint(1, 1 + (len(world.nodes) > 2)))
         world.links["h"] = frozenset(savers)
         world.work("h")
         assert world.ask("h", start)[1].verdict is Verdict.OK
@@ -29,6 +29,10 @@ class Outwaiting(Story):
             for request in Request("follow", start.name), world.request("start", start.name):
                 world.expect(not world.ask("h", request)[1].is_final, True, "time alone ends a wait for a disk")
             world.boot("h")
+        world.repair()
+        reply = world.ask("h", world.request("start", start.name))[1]
+        world.expect(reply.verdict is Verdict.CONFLICT, True, "a name is not found although its disk is back")
+        world.expect(world.ask("h", Request("follow", "typo"))[1].is_final, True, "a wait outlasts the disk's return")
 
     def _leak_a_start(self, start: Request) -> None:
         """It reaches one replica, which is off for ten minutes after the home's crash."""
@@ -41,12 +45,12 @@ class Outwaiting(Story):
         self.leak("h")
         self._restart_with_others("h", set())
         world.ten_minutes("h")
-        assert world.homes["h"].look(start.name).verdict is Verdict.UNKNOWN
+        world.expect(world.homes["h"].look(start.name).verdict is Verdict.WAIT, True, "time alone denies a name")
         if self.rng.random() < 0.5:
             world.work("h")
             world.boot("h")
         world.repair()
-        world.expect(world.homes["h"].look(start.name).verdict is Verdict.UNKNOWN, True, "a start returns unasked")
+        world.expect(world.homes["h"].look(start.name).verdict is not Verdict.WAIT, True, "a name waits for nobody")
 
     def _retry_a_stopped_start(self, start: Request) -> None:
         world = self.world

@@ -99,6 +99,7 @@ def setup(
             typer.echo(f"{settings.name} is new, so it accepts streams as soon as a router in reach answers.")
         else:
             typer.echo(f"{settings.name} accepts streams once it has recovered its saved ones from its neighbours.")
+            typer.echo("If it has never had a neighbour that runs a relay, start it once with --trust-disk.")
         if config == SERVICE_CONFIG and steps.start_service():
             typer.echo("It is running, and will start at every boot. Check it with: airfare doctor")
         else:

@@ -28,6 +28,7 @@ from airfare.daemon.config import (
     read_token,
     read_tokens,
 )
+from airfare.daemon.health import unheard
 from airfare.daemon.permissions import check_permissions
 from airfare.daemon.settings import describe, read_listing
 from airfare.daemon.setup import service_user
@@ -222,15 +223,14 @@ def _readiness(config: Config, status: RelayStatus) -> Iterator[Finding]:
         mend = f"See its log. Under systemd, a data_dir outside {DATA_DIR} needs ReadWritePaths= in the unit."
         yield Finding(Level.FAIL, "relay", "it cannot write to its disk, so it takes no start, cap or stop", mend)
     elif not status.ready and any(status.neighbours.values()):
-        mend = "Bring the relays around it back up, or wait ten minutes. It carries others' streams."
+        mend = "Bring the relays around it back up, or see --trust-disk. It carries others' streams."
         yield Finding(Level.WARN, "relay", "it is still catching up from its replicas", mend)
     if status.missing_voters:
         fact = f"it can save no start, cap or stop without {', '.join(status.missing_voters)}"
         yield Finding(Level.WARN, "relay", fact, "Bring them back up. If renamed or gone for good, see --trust-disk.")
     elif status.unread:
-        fact = f"it has not heard {', '.join(status.unread)}, so listings and starts without new_name may get 503"
-        mend = "That ends after ten minutes, unless it has lost a disk. If they are gone for good, see --trust-disk."
-        yield Finding(Level.WARN, "relay", fact, mend)
+        mend = "Bring them back up. If they are gone for good, see --trust-disk."
+        yield Finding(Level.WARN, "relay", unheard(status), mend)
     if status.in_doubt:
         fact = f"{len(status.in_doubt)} streams wait for a neighbour that may know of a later stop or cap"
         yield Finding(Level.WARN, "relay", fact, "Bring it back up, or start them anew under other names.")

@@ -22,4 +22,10 @@ def trouble_of(status: RelayStatus) -> str | None:
         return f"it cannot save changes to its streams without {', '.join(status.missing_voters)}"
     if status.in_doubt:
         return "some streams wait for a neighbour that may know of a later stop or cap"
+    if status.unread:
+        return unheard(status)
     return SHORT_OF_PROCESSOR if status.short_of_processor else None
+
+
+def unheard(status: RelayStatus) -> str:
+    return f"it has not heard {', '.join(status.unread)}, so listings and starts without new_name may get 503"

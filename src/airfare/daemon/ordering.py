@@ -3,8 +3,8 @@
 The home orders requests by the numbers that it gives out, and the library asks for one itself. A request with no number
 may be an attempt that its sender gave up long ago, and nothing shows whether a proxy has kept it. So if it could undo
 an answer, it is redirected to a URL with a number, which only a sender that still waits will follow. That holds for
-every cap, and for the start of a name that was refused lately. A start that is known to come through a proxy is
-redirected too, since a home can forget a refusal.
+every cap, and for the start of a name that may have been refused lately. A start that is known to come through a proxy
+is redirected too, since a home can forget a refusal.
 
 The API takes the number of any other start itself. It uses it once the first byte of the answer, which is always the
 same, has been acknowledged. So no airtime is reserved for a connection whose other end has gone.

@@ -7,17 +7,24 @@ from airfare.protocol.disk import Disk
 from airfare.protocol.ledger.constants import REMEMBER_S
 
 PREFIX = "refused/"
+ANY_NAME = " "  # which no stream has
 
 
 class Refusals:
     """Each is kept on the home's own disk for as long as a stop is. A restart begins that time anew."""
 
     def __init__(self, disk: Disk, now: float) -> None:
-        self._disk = disk
+        self._disk, self._has_lost_a_disk = disk, False
         self._until = {key.removeprefix(PREFIX): now + REMEMBER_S for key in disk.image if key.startswith(PREFIX)}
 
     def __contains__(self, name: str) -> bool:
-        return name in self._until
+        return name in self._until or ANY_NAME in self._until
+
+    def on_lost_disk(self, now: float) -> None:
+        """That disk may have had a refusal of any name."""
+        if not self._has_lost_a_disk:
+            self._has_lost_a_disk = True
+            self.add(now, ANY_NAME, lambda: None)
 
     def add(self, now: float, name: str, on_saved: Callable[[], None]) -> None:
         if self._until.pop(name, None) is None:

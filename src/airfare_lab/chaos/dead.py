@@ -16,8 +16,6 @@ WAITING = "waiting"
 """Listed like a promise: the requests that wait for dead neighbours, because those may know of a later change."""
 REVIVED_AFTER_S = 0.001
 CATCHING_UP_S = 35.0
-GIVING_UP_S = UNREMEMBERED_S
-"""After this long, a home that has kept its disk no longer waits for a neighbour that is no replica."""
 
 
 def may_wait(run: Run, hazards: Hazards, stream: History, begin: float, end: float) -> bool:
@@ -27,10 +25,10 @@ def may_wait(run: Run, hazards: Hazards, stream: History, begin: float, end: flo
     """
     home, opening = stream.start.home, stream.opening
     if opening.answered > end and not hazards.habits.new_names:
-        has_run_long = run.air.running[home].always(end - GIVING_UP_S, end) and opening.sent < end - GIVING_UP_S
         panels = Quorums(run.air, home, hazards.backups)
-        is_awaited = panels.may_await_a_neighbour(end - GIVING_UP_S, end) or waits_unremembered(run, home).at(begin)
-        if panels.may_wait(begin, end) or panels.may_need_a_neighbour(end) or (is_awaited and not has_run_long):
+        has_run_long = run.air.running[home].always(end - UNREMEMBERED_S, end) and opening.sent < end - UNREMEMBERED_S
+        awaits_strangers = waits_unremembered(run, home).at(begin) and not has_run_long
+        if panels.may_wait(begin, end) or panels.may_need_a_neighbour(end) or awaits_strangers:
             return True
     saves = [each.acknowledged for each in stream.exchanges if each.acknowledged < end]
     return Quorums(run.air, home, hazards.backups, saves, new_name_at=opening.sent).may_wait(begin, end)

@@ -94,18 +94,16 @@ class Quorums:
         live = frozenset(name for name, link in self._links.items() if link.always(begin, end))
         return any((lineups & ~self._working(each, live)).any() for each, lineups in self._panels(end).items())
 
-    def may_await_a_neighbour(self, since: float, end: float) -> bool:
-        """Whether the home has restarted in this span, and has since missed a neighbour on its roster."""
-        boots = {t: is_empty for t, relay, is_empty in self._restarts if relay == self._home and t < end}
-        if (boot := max(boots, default=since)) <= since:
-            return False
-        enrolled_since = -WARM_UP_S if any(boots.values()) else max(min(boots) - ROSTER_S, -WARM_UP_S)
-        return self._has_missed_one(enrolled_since, boot, end)
-
     def may_need_a_neighbour(self, end: float) -> bool:
-        """Whether the home has lost its disk, and has not heard one of its earlier neighbours since."""
-        losses = [t for t, relay, is_empty in self._restarts if relay == self._home and is_empty and t < end]
-        return bool(losses) and self._has_missed_one(-WARM_UP_S, max(losses), end)
+        """Whether a neighbour was on the home's roster at a restart, and has not been heard since.
+
+        After a lost disk, every earlier neighbour counts.
+        """
+        boots = {t: is_empty for t, relay, is_empty in self._restarts if relay == self._home and t < end}
+        return any(
+            self._has_missed_one(-WARM_UP_S if any(boots.values()) else max(boot - ROSTER_S, -WARM_UP_S), boot, end)
+            for boot in boots
+        )
 
     def _has_missed_one(self, enrolled_since: float, boot: float, end: float) -> bool:
         roster = (link for link in self._links.values() if link.ever(enrolled_since, boot))

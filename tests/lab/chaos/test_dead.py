@@ -53,14 +53,12 @@ def test_a_wait_is_needed_only_if_too_few_of_the_homes_voters_are_left(neighbour
     assert may_wait(run, Hazards(), run.streams["s"], 60, 90) is is_needed
 
 
-@pytest.mark.parametrize(
-    ("disk", "end", "is_needed"), [("kept", 630, True), ("kept", 650, False), ("empty", 650, True)]
-)
-def test_a_plain_start_may_wait_for_a_spare_neighbour_beyond_ten_minutes_only_after_a_lost_disk(disk, end, is_needed):
-    run = unanswered(
-        star("xyzd", Crash(5, "x"), Crash(20, "h"), Restart(21, "h", disk), start(30, "hd"), duration_s=end)
-    )
-    assert may_wait(run, Hazards(habits=Habits(new_names=False)), run.streams["s"], end - 30, end) is is_needed
+@pytest.mark.parametrize(("disk", "end"), [("kept", 630), ("kept", 650), ("empty", 650)])
+@pytest.mark.parametrize("returns", [False, True])
+def test_a_plain_start_may_wait_for_a_spare_neighbour_only_until_that_has_been_heard(disk, end, returns):
+    faults = Crash(5, "x"), Crash(20, "h"), Restart(21, "h", disk), *(Restart(400, "x"), Crash(420, "x")) * returns
+    run = unanswered(star("xyzd", *faults, start(30, "hd"), duration_s=end))
+    assert may_wait(run, Hazards(habits=Habits(new_names=False)), run.streams["s"], end - 30, end) is not returns
 
 
 @pytest.mark.parametrize(("new_names", "end", "is_needed"), [(True, 90, False), (False, 90, True), (False, 650, True)])

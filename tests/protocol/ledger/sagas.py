@@ -60,7 +60,7 @@ class Saga:
         self.simulation.watch(self._watch)
         self.names = {name: Name(name) for name in ("cam", "film", "news")}
         self.backups, self.story, self.first_relays = [], [], set(self.relays)
-        self.causes, self.has_lost_its_disk = [None, Why.ABANDONED], False
+        self.causes = [None, Why.ABANDONED]
 
     def _make_relay(self, name, wall_time, **options):
         wrong = self.rng.choice([0, 0, wall_time - 1e5, wall_time + 1e7, wall_time])
@@ -213,7 +213,7 @@ class Saga:
         self._add(Crash, [each for each in self.relays if each == name or rng.random() < 0.3])
         self._tell(name, "gets", f"backup {self.backups.index(backup)}" if name in backup else "an empty disk")
         if name == "h":  # After two restores, an abandoned stream may go on: see the limits in docs/ledger.md.
-            self.causes, self.has_lost_its_disk = [None], True
+            self.causes = [None]
         self.simulation.restore({name: backup.get(name, {})}, is_noticed=rng.random() < 0.3)
         for _ in range(3):
             self.restart()
@@ -249,8 +249,8 @@ class Saga:
             self._wait(troubles[0].end + 21 - simulation.now)
         for turn in range(100):
             missing = set(simulation.relay("h").status().missing_voters)
-            if self.has_lost_its_disk:
-                missing |= set(simulation.relay("h").status().unread) - set(self.relays) if turn >= 24 else set()
+            if turn >= 24:
+                missing |= set(simulation.relay("h").status().unread) - set(self.relays)
             if not missing and self._check_the_listing() and not any(each.asking for each in self.names.values()):
                 return
             if turn % 25 == 24 and missing - (set(self.relays) & self.first_relays):

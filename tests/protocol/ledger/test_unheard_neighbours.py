@@ -106,7 +106,7 @@ def test_one_bad_disk_hides_no_stream_that_a_long_absent_neighbour_came_back_to_
     assert listing_once_back(simulation, t + 100, "d") == {"s": None, "kept": None}
 
 
-@pytest.mark.parametrize("disk", ["empty", pytest.param("old", marks=LOOKS_LIKE_A_RESTART)])
+@pytest.mark.parametrize("disk", ["empty", "old"])
 @pytest.mark.parametrize("meanwhile", [(), (Crash(50, "h"), Restart(51, "h"))], ids=["running", "restarted"])
 def test_one_bad_disk_hides_no_stream_whose_only_other_copy_stays_off_for_over_ten_minutes(disk, meanwhile):
     simulation = saved_with_d_alone("xyzvw", disk, *meanwhile)
@@ -116,7 +116,7 @@ def test_one_bad_disk_hides_no_stream_whose_only_other_copy_stays_off_for_over_t
 
 
 @pytest.mark.parametrize("meanwhile", [(), (Crash(699, "h"), Restart(700, "h"))], ids=["running", "restarted"])
-def test_an_unanswered_start_that_listings_have_lacked_returns_only_if_its_sender_asks(meanwhile, monkeypatch):
+def test_no_listing_lacks_an_unanswered_start_that_an_absent_replica_brings_back(meanwhile, monkeypatch):
     faults = *crash(12, "hy"), Heal(14), Restart(15, "h"), Restart(700, "y"), *meanwhile
     full_disk = Hazards(disks=(DiskTrouble("h", 9, 13, DiskState.FULL),))
     simulation = play(star("xyzd", *faults, duration_s=800), hazards=full_disk)
@@ -129,7 +129,7 @@ def test_an_unanswered_start_that_listings_have_lacked_returns_only_if_its_sende
         begin(*arguments, **options)
 
     monkeypatch.setattr(Book, "_begin", cut_off_and_begin)
-    assert [listing(simulation, t) for t in (690, 720)] == [{}, {}]
+    assert [listing(simulation, t) for t in (690, 720)] == [None, {"kept": None}]
     assert ask(simulation, "h", Refresh("kept")).result is ask(simulation, "h", KEPT).result is Result.OK
 
 
@@ -148,12 +148,30 @@ def test_a_gateway_that_is_restored_to_before_its_first_neighbour_waits_for_a_co
     assert {each.stream.name: each.grant.kbps for each in simulation.relay("a").sessions()} == {"s": 500, "stopped": 0}
 
 
-@pytest.mark.parametrize(("disk", "t"), [("kept", 15), ("empty", 15 + REMEMBER_S)])
-def test_a_gateway_alone_denies_unknown_names_and_takes_any_start(disk, t):
-    simulation = Simulation(mixed(["aX"], Crash(5, "a"), Restart(6, "a", disk), duration_s=700))
-    simulation.run_until(t)
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+def test_a_gateway_alone_denies_unknown_names_and_takes_any_start(disk):
+    simulation = Simulation(mixed(["aX"], Crash(5, "a"), Restart(6, "a", disk)))
+    if disk == "empty":
+        simulation.run_until(5.5)
+        simulation.trust_disk("a")
+    simulation.run_until(15)
     assert (simulation.relay("a").sessions(), ask(simulation, "a", Show("typo")).result) == ([], Result.UNKNOWN)
     assert ask(simulation, "a", Start(replace(KEPT.stream, to="X"))).result is Result.OK
+
+
+def test_an_empty_disk_whose_neighbour_is_off_does_not_pass_for_a_gateway_alone():
+    back_at = REMEMBER_S + 100
+    simulation, _ = beside_a_first_neighbour(*crash(25, "ab"), Restart(27, "a", "empty"))
+    simulation.prolong(back_at)
+    simulation.hide("a", "b")
+    for t in 40, back_at - 30:
+        simulation.run_until(t)
+        for request in replace(KEPT, stream=replace(KEPT.stream, to="X")), Show("s"):
+            assert ask(simulation, "a", request).result is Result.UNAVAILABLE
+    simulation.add(Restart(simulation.now, "b"))
+    simulation.discover("a")
+    simulation.run_until(back_at)
+    assert ask(simulation, "a", Show("s")).result is Result.OK
 
 
 def test_trust_disk_dismisses_a_former_neighbour_although_the_roster_has_only_just_been_learned():

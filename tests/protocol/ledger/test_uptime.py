@@ -31,12 +31,11 @@ def test_an_expired_stop_does_not_end_the_next_stream_of_its_name_after_a_bad_di
     confirmed(simulation, Stop("cam"))
     wait(simulation, 2 * REMEMBER_S)
     reboot(simulation, backup if disk == "old" else {})
-    if disk == "empty":  # d may have come back, and saved a stream of that name.
-        assert ask(simulation, "h", CAM).result is Result.UNAVAILABLE
-        wait(simulation, REMEMBER_S)
-        assert ask(simulation, "h", CAM).result is Result.UNAVAILABLE
-        simulation.trust_disk("h")
-        reboot(simulation)
+    assert ask(simulation, "h", CAM).result is Result.UNAVAILABLE  # d may have come back, and saved that name.
+    wait(simulation, REMEMBER_S)
+    assert ask(simulation, "h", CAM).result is Result.UNAVAILABLE
+    simulation.trust_disk("h")
+    reboot(simulation)
     assert confirmed(simulation, CAM).grant.state is State.ACTIVE
     confirmed(simulation, Refresh("cam"))
     reboot(simulation)

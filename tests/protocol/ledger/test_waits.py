@@ -145,3 +145,12 @@ def test_a_home_that_restarts_on_a_full_disk_resumes_its_streams_although_a_stop
     simulation = play(scenario, hazards=Hazards(disks=(DiskTrouble("h", 19, 50, DiskState.FULL),)))
     simulation.run_until(40)
     assert simulation.grant("capped").state is State.ACTIVE
+
+
+def test_a_cap_that_a_full_disk_could_not_save_does_not_keep_its_stream_from_resuming():
+    scenario = star("xd", *STARTS, Crash(20, "h"), Restart(21, "h"))
+    simulation = play(scenario, hazards=Hazards(disks=(DiskTrouble("h", 9, 50, DiskState.FULL),)))
+    simulation.run_until(10)
+    assert ask(simulation, "h", stream.Cap("capped", 500)).result is stream.Result.UNAVAILABLE
+    simulation.run_until(31)
+    assert simulation.grant("capped").state is State.ACTIVE
