@@ -246,11 +246,11 @@ def test_a_village_with_tails_keeps_its_promises_through_fades_crashes_and_pause
     kept_promises(village_with_faults(seed))
 
 
-def test_a_gateway_alone_with_an_empty_disk_takes_new_names_and_denies_no_old_one():
+def test_a_gateway_alone_with_an_empty_disk_confirms_no_new_name_and_denies_no_old_one():
     simulation = Simulation(mixed(["aX"], Crash(5, "a"), Restart(6, "a", "empty")))
     simulation.run_until(6 + OWED_S)  # Until then it keeps its air for the streams that it may have forgotten.
     new = Start(Stream("new", "X", LADDERS["flat"], 0), new_name=True)
-    assert ask(simulation, "a", new).result is Result.OK
+    assert ask(simulation, "a", new).result is Result.UNAVAILABLE
     assert ask(simulation, "a", Show("old")).result is Result.UNAVAILABLE
     assert simulation.relay("a").sessions() is None
 
