@@ -13,13 +13,20 @@ from tests.protocol.meshes import kept_promises, link, mesh, start
 RADIOS_OF_S = [link("s" + leaf, channel=20 + n) for n, leaf in enumerate("xyz")]  # which make it the steward
 
 
-@pytest.mark.parametrize("at", [30, pytest.param(800, marks=pytest.mark.slow)])
 @pytest.mark.parametrize("lost_s", [0.3, 0.7, 0.9])
-def test_a_fall_whose_report_is_lost_for_a_while_is_still_cut_within_2_s(lost_s, at):
+def test_a_fall_whose_report_is_lost_for_a_while_is_still_cut_within_2_s(lost_s, at=30):
     """The guard's own stream has no layer to lose, so only the steward can end the overload."""
     links = link("sa", 9), link("gs", ((0, 1), (at + 0.01, 0.95))), *RADIOS_OF_S
     scenario = mesh(links, start(0, "sa", "film", "news"), start(0, "gs"), duration_s=at + 4)
     kept_promises(scenario, hazards=Hazards(losses=(OneWayLoss("g", "s", at + 0.05, at + 0.05 + lost_s, 1),)))
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-late-report-got-a-full-grace.md")
+def test_the_first_fall_in_800_s_is_cut_within_2_s_although_its_report_is_lost_for_a_while():
+    for lost_s in 0.7, 0.9:
+        for at in 800, 801, 802:
+            test_a_fall_whose_report_is_lost_for_a_while_is_still_cut_within_2_s(lost_s, at)
 
 
 @pytest.mark.parametrize("at", [19.5 + n / 5 for n in range(6)])

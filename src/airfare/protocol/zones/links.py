@@ -117,7 +117,7 @@ class Links:
                 names = member.card.name, reading.to
                 self._debts[member, slot] = [self.acquire(*each, is_owned=False) for each in (names, names[::-1])]
             is_dated = reading.tick and not (old and old.tick == reading.tick)
-            late_s = member.lateness_s(reading.tick, self._clock.now) if is_dated else 0
+            late_s = member.lateness_s(reading.tick * SURVEY_S, self._clock.now) if is_dated else 0
             link = self._refresh_both_ways(member.tag, receiver, late_s)
         if debts:
             self._refresh_both_ways(member.tag, was)

@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from airfare.model.ladder import MAX_LAYERS
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import SURVEY_S
 from airfare.protocol.flows.flow import Flow
 from airfare.protocol.flows.messages import FREE, Permit
 from airfare.protocol.flows.stamps import STAMP_BITS, VISITORS_MARK, Stamp
@@ -79,11 +78,6 @@ class Membership:
         self._keepalive = Alarm(self._clock, self._keep_alive)
         self._routeless, self._routeless_until = Alarm(self._clock, listener.review_soon), math.inf
         mailbox.read = self._read
-
-    @property
-    def tick(self) -> int:
-        """Our uptime in surveys, by which the steward can tell how late our news is."""
-        return 1 + int((self._clock.now - self._peers.began_at) / SURVEY_S)
 
     def join(self) -> None:
         """Makes the relay a member. The caller claims its flows in the same step."""
@@ -238,7 +232,7 @@ class Membership:
                     self._take_permit(entry)
                 case Call():
                     self._call = entry.number
-                    self.mailbox.put(Answer(entry.number, self.is_member, self.tick), Urgency.PROMPT)
+                    self.mailbox.put(Answer(entry.number, self.is_member), Urgency.PROMPT)
                 case Settled() | LinkNews():
                     self._listener.on_link_mail(self, entry)
                 case Page():

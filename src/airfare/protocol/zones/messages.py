@@ -153,7 +153,6 @@ class Answer(Value, frozen=True, tag=ANSWER):
 
     call: Count
     is_member: bool
-    tick: Count = 0  # as in `Reading`, so that the two clocks are compared in still air too
 
     @property
     def key(self) -> Key:

@@ -14,7 +14,6 @@ from msgspec.structs import replace
 
 from airfare.protocol.allocation.facts import Clearance
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import SURVEY_S
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.peers import Peers
 from airfare.protocol.zones import constants as c
@@ -57,17 +56,12 @@ class Member:
     def delay_s(self) -> float:
         return self.card.delay_ms / 1000
 
-    def on_answer(self, answer: Answer, now: float) -> None:
-        self.answer = answer
-        if answer.tick:
-            self.lateness_s(answer.tick, now)
-
-    def lateness_s(self, tick: int, now: float) -> float:
+    def lateness_s(self, sent_at: float, now: float) -> float:
         """Returns how much longer than usual some news took, given when it was sent by the member's own clock.
 
         The two clocks are compared by the quickest news so far. So they need not agree, and may drift apart.
         """
-        offset_s = (1 - c.CLOCK_DRIFT) * now - self.delay_s - tick * SURVEY_S
+        offset_s = (1 - c.CLOCK_DRIFT) * now - self.delay_s - sent_at
         self._least_offset_s = min(self._least_offset_s, offset_s)
         return max(offset_s - self._least_offset_s - c.JITTER_S, 0)
 

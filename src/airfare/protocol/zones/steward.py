@@ -163,7 +163,7 @@ class Steward:
             elif kind == BORDERS:
                 self._pool.on_borders(member, entry)
             elif kind == ANSWER and entry:
-                member.on_answer(entry, self._clock.now)
+                member.answer = entry
             elif kind == CARD and entry and entry.name == member.card.name:
                 self._on_card(member, entry)
         self._roll.on_letter(member)
