@@ -40,6 +40,7 @@ No limit has changed in these either.
 
 At full strength, the test then lost base packets in 5 of 34 noisy runs, one of them in 8 at `8b693ecc`, and in none of 8 quiet ones. In the three that were traced, a throttle's last cut had ended just under what fits, and its rise of 4% a second overflowed the queue after 2.3 to 3.7 s.
 A throttle now holds for 2 s of use after a cut, which costs downloads 2 s of their climb. None of 12 runs then lost a packet. But those ran three at once on three busy cores, where late relays cut too often, and in three the flood got less than the test asks. A longer flood still overflows a queue of 0.1 s now and then, since a throttle finds the limit only by passing it.
+In 20 more runs, at a load of 55 to 99 on 32 cores, none lost a packet, and in one the flood got 5,065 kbps for 6,270. Counting every overflow as congestion was tried too. It cut too deep in 2 runs of 9, and was dropped.
 
 **`why` in a lane** gave 5,689 for 6,180 once. That is 8% of its 2.7 s, or one pause of the test's own sender, so `why` was probably right. The flood now waits a second in a kernel queue at its source, which sends on through a pause. 6 of 6 passed.
 
