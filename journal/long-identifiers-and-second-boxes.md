@@ -53,3 +53,9 @@ Two boxes with no common neighbour both run, and count as one relay, so a group 
 
 The transport now gets the types of what it carries from `protocol/schema.py`, and imports none of them. It did not reach its budget of 1,900 lines. What is left to delete is
 turns (`pace.py`), the allowance for lossy links, the heartbeats and positions of advertisements, and the choice among formats. The present sharing core relies on the first three, and we did not try to remove them.
+
+## An attempt to spare the first box's streams
+
+In [the patch](experiments/the-box-in-use-keeps-its-name.patch), a neighbour that shares streams with a relay waits 50 ms before it accepts a new epoch. If the old epoch has answered the same poll by then, there are two boxes, and the new one is told to stand by.
+The stream through the first box then runs on. But 10 other cases failed. Seven are of `test_a_second_box_that_cannot_replace_the_first_does_not_keep_its_streams_stalled`, where the stream was not carried from 55 s on, or the stray box kept starting afresh.
+The likely cause is that the first box never takes its name back, so the stray one never learns to give way. The other three need a spare box to take over while the first is on. That is worse than one stall, so it is not merged.

@@ -25,6 +25,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A start was told `conflict` because of one that was then refused](a-conflict-with-a-start-that-was-refused.md)
 - [An upgraded replica kept the copy that 1.0.0 had cut short](a-copy-stayed-as-1-0-0-had-left-it.md)
 - [A start was squeezed in beside a relay that crashed just after a fade](a-crash-just-after-a-fade.md)
+- [A crash just after a pause was reported late](a-crash-just-after-a-pause.md)
 - [One flipped bit made a disk old](a-damaged-log.md)
 - [A dead relay's claim for a stream that had ended stood for good](a-dead-receivers-claim-stood-for-good.md)
 - [A dead relay that was heard for a moment held up a start](a-dead-relay-heard-for-a-moment.md)
@@ -228,6 +229,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A relay that has skipped a release does not notice its old neighbour](a-skipped-release-goes-unnoticed.md)
 - [A move on slow hops outstayed its route, or stalled for nothing](a-slow-move-outstayed-its-route.md)
 - [A slow relay's run depended on the runs before it](a-slow-relays-run-depended-on-earlier-runs.md)
+- [A whole route of 2.2 to 2.5 s flapped](a-slow-route-flapped.md)
 - [Behind a slow server the first manifest took twice as long](a-slow-servers-first-manifest.md)
 - [A slow stream's queue is longer than 0.1 s](a-slow-streams-long-queue.md)
 - [A slow subscription stalled a new stream](a-slow-subscription-stalls-a-new-stream.md)
@@ -473,6 +475,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [Starts were refused for streams that were counted twice](streams-counted-twice.md)
 - [After a crash, one stream was shaped to another's grant](streams-swapped-classes-after-a-crash.md)
 - [Subtitles kept a playlist past GStreamer's timeout](subtitles-outlasted-gstreamers-patience.md)
+- [Sudden heavy loss stalled a stream on slow hops](sudden-loss-stalled-a-stream.md)
 - [A home whose machine had been suspended resumed its sender on a dead path](suspended-machine.md)
 - [Ten minutes passed for evidence that an absent disk had nothing](ten-minutes-passed-for-evidence.md)
 - [An interface never found its 181st neighbour](the-181st-neighbour-was-never-found.md)

@@ -11,3 +11,19 @@ so it may begin only once the first sender has slowed down. Senders hear their g
 [The same argument](../deals-that-survive-a-wobble.md#a-wobble-that-stops) covers a wobble that stops, as in seed 913205990.
 
 Seed 910604872 could be mended by a smaller margin for wobble. That brings the same dip to a link whose wobble grows within its 2%, so it only moves the failure. That seed no longer shows the dip, but only because one of its starts now [waits beside a dead relay](silent-neighbours.md), so it is replayed with the runs that pass.
+
+## Neither waiting nor refusing avoids it
+
+A reviewer proposed that the exchange wait for ever. It does where the old layers still fit, but in both expected failures they do not.
+
+| | a constant link falls by 0.5% | a wobble has a new low |
+| --- | --- | --- |
+| utility before the fall, had the smaller layer been chosen | under 76% of the optimum | 91.5% |
+| load after it, if the larger layer stays | 95.3% | 95.5% |
+| load if the smaller layer begins first | 107% | 171% |
+
+1. Until the fall, the relays see the same as on a link that never falls. There the 5% demands the larger layer, so they must grant it here too.
+2. Waiting keeps the load over 95% for good. Both streams are admitted and their base layers fit, so nothing can be refused.
+3. So one sender must slow down and another speed up. Two machines cannot do that at one instant. If the rise comes first, a raise overloads the group, and at 171% that costs base packets. If the cut comes first, utility dips.
+
+The dip breaks only our own reading that a change of under 2% leaves conditions stable. The 30 s after a change of capacity are kept.

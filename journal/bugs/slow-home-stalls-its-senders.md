@@ -21,3 +21,8 @@ A far slower home still falls silent. In `test_a_burst_of_starts_at_a_starved_ho
 Reading only 32 of them in a turn, as the daemon does with new connections, was tried in the simulator. Turns still took up to 1 s, and the streams stalled.
 
 **Tests.** `tests/daemon/test_busy_home.py`, and the first in `tests/test_serving_under_load.py`. They count turns of the loop, because a test with steps of 0.8 s against a timeout of 1.05 s would fail on a busy machine.
+
+## Sixty relays that take 8 ms for each event
+
+The stall comes from a hub with 19 neighbours. At the longest turns they send it 74 datagrams a second, which take 60% of its time merely to take in. So each long step makes the next longer: 0.74, 0.79 and then 1.07 s.
+[A patch](../experiments/fewer-datagrams-to-a-starved-relay.patch) sends such a neighbour at most one ordinary datagram in each of its steps. Over 12 seeds, late answers fell from 85 to 54 and the longest step from 2.3 to 1.3 s. The same one seed still stalled, so it is not merged.

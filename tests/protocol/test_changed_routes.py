@@ -219,13 +219,16 @@ def test_a_move_beside_a_dead_relay_asks_at_its_rank_in_time_on_very_slow_hops(h
     assert ["".join(rate.path) for rate in rates(lines, "s")] == ["hpt", "hat"]
 
 
-@pytest.mark.parametrize("hop_ms", [400, 500])
+@pytest.mark.parametrize("hop_ms", [250, 290, 300, 400, 500])
 def test_a_stream_leaves_its_old_path_within_10_s_of_a_change_at_the_far_end_of_very_slow_hops(hop_ms, monkeypatch):
-    """Only starved relays let a stream run on a route whose news is so late, and the patches stand in for those."""
-    monkeypatch.setattr("airfare.protocol.flows.head_end.SLOWEST_LEASED_S", 10)
-    monkeypatch.setattr("airfare.protocol.flows.evidence.LEASE_S", 10)
+    """No stream runs on eight hops of over 300 ms, but starved relays can make news as late. Patches stand in."""
+    if hop_ms > 300:
+        monkeypatch.setattr("airfare.protocol.flows.head_end.SLOWEST_LEASED_S", 10)
+        monkeypatch.setattr("airfare.protocol.flows.evidence.LEASE_S", 10)
     links = *chain("hbcdefgit"), link("gt", ((0, 0), (20, 40)), channel=2)
-    simulation, _ = kept_promises(mesh(links, start(3, "ht"), reroute_s=5, control=Control(hop_ms, 0), duration_s=50))
+    scenario = mesh(links, start(3, "ht"), reroute_s=5, control=Control(hop_ms, 0), duration_s=50)
+    simulation, lines = kept_promises(scenario)
+    assert {rate.state for rate in rates(lines, "s") if rate.t < 25 or hop_ms < 300} == {State.ACTIVE}
     assert "".join(simulation.grant("s").path) == "hbcdefgt"
 
 

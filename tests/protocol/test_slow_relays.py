@@ -215,6 +215,14 @@ def test_relays_that_take_8_ms_for_every_event_are_late_and_not_wrong(seed):
     assert check(simulation.scenario, simulation.finish()).keys() <= {"answer"}
 
 
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/slow-home-stalls-its-senders.md")
+def test_relays_that_take_8_ms_for_every_event_stall_no_stream_with_any_seed():
+    """About one seed in ten fails. Which ones shifts with the number of datagrams."""
+    for seed in range(3, 43):
+        assert State.STALLED not in states(crowded_villages(0.008, until_s=20, seed=seed).finish())
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/slow-home-stalls-its-senders.md")
 def test_a_burst_of_starts_at_a_starved_home_stalls_none_of_the_100_streams_that_run():
     links = [link(ends, 1000, channel=n) for n, ends in enumerate(pairwise("abc"))]

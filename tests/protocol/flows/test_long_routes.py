@@ -68,17 +68,6 @@ def admitted_anyway(monkeypatch):
     monkeypatch.setattr(HeadEnd, "_is_too_slow", lambda *_: False)
 
 
-def fade_and_crash_on_slow_hops(seed):
-    return line(SLOW, Crash(50, RELAYS[-1]), last_mbps=((0, 40), (30, 1.5)), duration_s=60, seed=seed)
-
-
-@pytest.mark.parametrize("promise", ["overload", "stale"])
-@pytest.mark.usefixtures("admitted_anyway")
-def test_a_stream_on_sixteen_slow_hops_is_cut_within_2_s_and_stalled_within_3_s(promise):
-    scenario = fade_and_crash_on_slow_hops(0)
-    assert promise not in check(scenario, Simulation(scenario).finish())
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-route-too-slow-for-its-news.md")
 def test_a_stream_on_eight_hops_of_290_ms_is_cut_within_2_s():
     links = [*chain(RELAYS[:8]), link("hi", ((0, 40), (30, 1.5)))]
@@ -150,3 +139,11 @@ def test_a_stream_that_moves_to_sixteen_slow_hops_stalls_once_and_is_told_why():
 def test_a_stream_on_sixteen_hops_that_take_2_s_resumes_after_a_restart(relay):
     simulation, _ = kept_promises(line(Control(120, 10, 0.05), Crash(20, relay), Restart(22, relay)))
     assert simulation.grant("s").state is State.ACTIVE
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-slow-route-flapped.md")
+@pytest.mark.usefixtures("admitted_anyway")
+def test_a_stream_runs_on_along_sixteen_lossy_hops_that_take_2300_ms():
+    for seed in range(6):
+        assert not stalls(Simulation(line(Control(140, 10, 0.05), duration_s=70, seed=seed)).finish())

@@ -107,7 +107,7 @@ class Pulses:
         evidence = self._evidence_from(peer.name)
         evidence.take(pulse)
         for source, reader in self._readers.items():
-            if evidence in reader.onward and self._must_beat_now(reader):
+            if evidence in reader.onward and self._must_beat_now(reader, source):
                 source.beat()
 
     def pulse_for(self, peer: Peer) -> tuple[Pulse, Urgency]:
@@ -117,8 +117,9 @@ class Pulses:
         is_lossy = now < peer.missed_us_at + c.LOSSY_S
         held_cs = _centiseconds(self._peers.pace.hold_s)
         if (reader := self._readers.get(peer)) is None:
-            return _held(Pulse(sent_ms), held_cs), _urgency(LEASE_S - peer.hops_from_home * HOP_S, is_lossy)
-        summary, read_at = self._sum_up(reader), now - self._peers.backlog_s
+            lease_s = LEASE_S - peer.hops_from_home * HOP_S - _slowness_upstream_s(peer)
+            return _held(Pulse(sent_ms), held_cs), _urgency(lease_s, is_lossy)
+        summary, read_at = self._sum_up(reader, peer), now - self._peers.backlog_s
         if summary.first_end > reader.told_end + c.LAGGING_S:
             reader.lossy_until = now + c.LOSSY_S
         is_last_chance = now < reader.told_end < now + c.ASKED_AGAIN_S
@@ -131,7 +132,7 @@ class Pulses:
         urgency = _urgency(summary.first_end - now, is_lossy or now < reader.lossy_until)
         return _held(Pulse(sent_ms, waits, laggards), held_cs), Urgency.URGENT if is_last_chance else urgency
 
-    def _must_beat_now(self, reader: _Reader) -> bool:
+    def _must_beat_now(self, reader: _Reader, source: Peer) -> bool:
         """A heartbeat that is nearly due follows the next hop's at once, so that those along a route fall into step.
 
         An extra one is sent only if a lease would run short by the next, and the new pulse adds much to it.
@@ -140,9 +141,10 @@ class Pulses:
             return True
         if reader.told_end - reader.told_at >= c.AMPLE_LEASE_S:
             return False
-        return self._sum_up(reader).first_end >= reader.told_end + BEAT_S / 2
+        much_s = BEAT_S / 8 if _slowness_upstream_s(source) else BEAT_S / 2
+        return self._sum_up(reader, source).first_end >= reader.told_end + much_s
 
-    def _sum_up(self, reader: _Reader) -> _Summary:
+    def _sum_up(self, reader: _Reader, source: Peer) -> _Summary:
         now, summary = self._clock.now, _Summary({}, {})
         whole_at, ends = summary.whole_at, []
         for evidence, depths in reader.onward.items():
@@ -166,7 +168,7 @@ class Pulses:
             for each, at in laggards.items():
                 summary.laggards[each] = min(summary.laggards.get(each, at), at)
                 ends.append(evidence.lease_end(at, deepest + 1, max(depths.values())))
-        summary.first_end = min([end for end in ends if end > now], default=math.inf)
+        summary.first_end = min([end for end in ends if end > now], default=math.inf) - _slowness_upstream_s(source)
         return summary
 
     def _is_silent(self, evidence: Evidence) -> bool:
@@ -177,6 +179,11 @@ class Pulses:
         if name not in self._evidence:
             self._evidence[name] = Evidence(self._peers, self._peers.by_name[name])
         return self._evidence[name]
+
+
+def _slowness_upstream_s(source: Peer) -> float:
+    """Guesses that the hops from here to the home are all as slow as the first. That only makes pulses hurry."""
+    return source.hops_from_home * (source.timing.hop_s - HOP_S)
 
 
 def _held(pulse: Pulse, held_cs: int) -> Pulse:
