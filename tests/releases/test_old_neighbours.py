@@ -66,7 +66,7 @@ def test_an_old_relay_can_tell_who_sent_our_introduction_and_that_it_is_a_member
     simulation = Simulation(mesh([link((name, "z"))], duration_s=1))
     simulation.watch(lambda host, output: host.name == name and isinstance(output, Send) and sent.append(output))
     simulation.finish()
-    for datagram, wire_format in (old_datagram, format_of(old_datagram)), (sent[0].datagram, 5):
+    for datagram, wire_format in (old_datagram, format_of(old_datagram)), (sent[0].datagram, 6):
         first, tag, _, epoch, oldest, newest = INTRODUCTION.unpack_from(datagram)
         assert (first >> 2, first & 2, OLD_TAGS[tag], oldest, newest) == (wire_format, 2, name, *[wire_format] * 2)
         assert Keyring(KEYS).is_signed(datagram, epoch)
