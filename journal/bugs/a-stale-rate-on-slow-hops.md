@@ -38,4 +38,4 @@ Hops of 90 to 150 ms, and all hops of long routes, are polled every 20 s. On fou
 
 **Tests.** Those of slow hops in `tests/protocol/test_breaks.py`, and of sixteen hops in `tests/protocol/flows/test_long_routes.py`.
 
-**Chaos.** All five seeds pass. Of 400 runs from seed 81000000, one had a stale rate before, and none after. Seed 81000367 then left a start unanswered.
+**Chaos.** All five seeds pass. Of 400 runs from seed 81000000, one had a stale rate before, and none after. Seed 81000367 then left a start unanswered. It is the known case of a start that its home's crash interrupts, and that has no room afterwards.
