@@ -4,6 +4,7 @@ from itertools import groupby
 
 import pytest
 
+from airfare.protocol.allocation.facts import Clearance
 from airfare.protocol.constants import MAX_LOAD, REACTION_S
 from tests.protocol.allocation.bench import Bench
 
@@ -65,3 +66,19 @@ def test_a_deep_dip_that_is_over_preempts_nobody_in_a_later_overload():
         bench.link("ab", kbps)
         bench.run(seconds)
     assert all(path.sending for path in paths[:4])
+
+
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-preemption-on-half-a-fade.md")
+
+
+@pytest.mark.parametrize(("then_kbps", "running"), [(990, 2), pytest.param(700, 1, marks=OPEN)])
+def test_a_new_steward_waits_for_its_roll_call_before_it_preempts_unless_another_deep_fall_comes(then_kbps, running):
+    bench = Bench()
+    bench.link("ab", 2000)
+    paths = [bench.start("ab", FLAT) for _ in range(2)]
+    bench.run(2)
+    bench.cleared, bench.allocator.inherited_fall_at = Clearance.NOTHING, bench.clock.now
+    for kbps in 1000, then_kbps:
+        bench.link("ab", kbps)
+        bench.run(0.4)
+    assert sum(path.sending for path in paths) == running
