@@ -97,6 +97,39 @@ Another reviewer, who had written none of them, read each change to an existing 
 | A slow simulated processor counts no calls of the garbage collector or of Python's subclass checks, and begins with empty caches. | As strict. Those calls depended on earlier tests. |
 | Four planted bugs of the ledger, the recorded datagrams, `test_old_neighbours.py`, `test_leases.py`, `test_classes.py`, `test_greetings.py`, `test_drops.py`, `test_late_connections.py`, and the origin's mock home | Ports, and as strict. |
 
+## Changed since `8b693ecc`
+
+Another reviewer, a model that had written none of them, read each change to an existing test, checker or part of the lab up to `b0a9afca`, and ran the old form where the reason was in doubt. New cases, renames and marks that came off with a fix are left out.
+
+### Looser, and not justified
+
+| change | why | now |
+| --- | --- | --- |
+| `test_bridged_fades.py` expects a capped stream's capacity to climb behind a shaper with a burst of 30 kB. | That case passed until `7299493a`, and it was right. The fix of a capacity that stuck after a dip broke it. Test and fix are both newer than `8b693ecc`. | A known issue. |
+| The test of a change at the far end of very slow hops sets the lease to 10 s, and switches the refusal off. | It passes only on a product that is not shipped. With no patch, the same story passes on hops of 250 and 290 ms. | Mended. Hops of 250 to 300 ms run with no patch too. |
+| The expected failure of a cut and a stall on 16 slow hops lost its mark. | It passes because its record has no reply and no rate. | Deleted. The late cut has an expected failure on eight hops of 290 ms. |
+
+An attempt to admit every written start was left out. It moved the crash in `test_recovery.py` and `test_forgotten_seats.py` to before the write, and 46 old cases failed on it.
+That move was justified for a silent sender, whose history is that of a confirmed start. It was not for a numbered one, [which can be told apart](the-proved-limits-judged.md#a-start-that-was-written-but-not-answered).
+
+### Looser, and justified
+
+| change | why |
+| --- | --- |
+| `test_hard_cases.py`, `test_long_routes.py` and the outside run `half-a-second-a-hop` expect a refusal or a stall on routes of 2.7 to 4 s, where a stream had to run. Their running streams now have routes of about 2 s. | No cut can cross such a route in the promised 2 s, so a stream that runs there breaks a promise at any fade. The bound of 2.5 s follows only from our own 3 s. |
+| `chaos/dead.py`, `chaos/quorums.py`, `test_dead.py`, `sagas.py`, `test_uptime.py` and the ledger's model let listings and plain starts wait without limit for an unread neighbour, with a kept disk too. | A kept disk looks like an old image, after which the old ten minutes ended in a wrong answer. New cases and a planted bug demand that the wait ends once the neighbour is heard. |
+| The model lets such a wait need the operator after any relay's bad disk or an import, where it took the home's own. | The name must still be one that no relay has, and the check of renames already had this condition. It excused 2 more stories of 557, none of them for an import alone. |
+| A lone gateway with an empty disk gives 503 until `--trust-disk`. | It looks like one whose neighbour is off, and there the old answer lost confirmed data. |
+| An emulated radio finds no new neighbour across a partition. | The lab told the relays of a conflict that it hid from the audit. Nine saved runs that have partitions and hearing pass with the old radio too. |
+| The valley skips windows in which its own sender was 80 ms late. It waits up to 5 s for a later base packet, where it waited 1 s. | The old test measured its sender, and could take a packet in a queue of 1.2 s for lost. The 10% and the demand for no loss are the same. |
+| Two tests of the origin set the 15 s before a lighter booking to 0. `test_households.py` allows more layers in a ladder. | Both follow fixes. The two tests also pass with the shipped time, in 15 s. |
+| Three new cases became expected failures: a tail with no figure, a new steward's wait through further falls, and a lost report of the first fall in 800 s. | Each came with a fix that was then undone. The tests are right, and the bugs are open as before. |
+| Chaos no longer calls `note_sated`. | It only ever passed an empty set. |
+
+### As strict or stricter
+
+The flood's priority, the queue at the source of `why`'s flood, `test_breaks.py`, the gate's stops and ceilings, a sender's old address, early drops, a stopped relay's figure, the deepest fade, two old images and a seat, `test_spare_boxes.py`, the recorded releases, and the origin's samples and state folder.
+
 ## The checkers' excuses
 
 A relay that lacks news can always wait, refuse or stall. So a hazard now excuses only what that costs: `answer`, `refusal`, `stall`, `resume` and `optimum`.

@@ -64,3 +64,44 @@ A `.ts` file that was cut between two packets has the very bytes of a recording 
 | Restored disks, empty disks, the finality of a stop, `waited_s`, a failed gate, late starts | Mended in this review. |
 | The time of a stall | The promise is 3 s. The longer times are known issues, and D12 only bounds them. |
 | Prices | The promise is 30%. The audit is coarser, and its page now says so. |
+
+## Later arguments
+
+Another reviewer, also a model that had written none of them, judged these by the same rule.
+
+### A start that was written but not answered
+
+**This is proved only for a sender that does not show that it still waits.** Its home's disks can be those of a confirmed start. To refuse it would undo that start, and to withhold its rank would keep it from its base layer.
+
+A sender that comes back with a second number shows that it has had no `ok`. `8b693ecc` refused such a start, so that case is no limit, however hard its rule was to get right.
+Nor is the case confined to the last round trip before a crash. In the attempt to admit every written start, which was left out, a row was written at 1.6 s, the home's disk then filled, and the home crashed at 30 s. That start got `ok` at 56 s, and preempted a stream.
+
+### The dip before a start that has waited for 30 s
+
+**The dip is proved, and its length is not.** Others must slow down before the start begins. Refusing would avoid it, but so it would for every start on full air, and the promise is only for stable conditions. A start that is being admitted is a change of demand, as the audit already holds of its request and its answer.
+
+So the audit should not count the handover. The narrowest allowance is: *a steady state ends 2 s before the `ok` of a start that was pending in it.* The 2 s are what a cut may take after a change of capacity.
+It would cover only `optimum`, only a start's first `ok`, and no refusal or 503. Each use would be counted. The wait itself must stay judged, since waiting starts have held others at their base layers before.
+
+That would clear seed 72002613, whose dip begins 0.8 s before the answer. Seed 72004111, with 3.7 s, would stay wrong. Seeds 72002392 and 72004257 show no dip at `5684f6df`. The audit had no such allowance at `b0a9afca`.
+
+### [The ledger's cases](what-two-boxes-cannot-know.md)
+
+| case | verdict |
+| --- | --- |
+| Two caps after two uses of `--trust-disk` | It stands, as before. |
+| A dead neighbour that is no longer a replica | It stands as a wait. Going on can undo a confirmed change after two old images. |
+| A full disk with one replica | The wait is rightful for a sender that shows no version. The argument does not say why a home could not rise above one that is shown. |
+| The caps of two boxes, and one name at two boxes | Not proved. The order cannot be found afterwards, but the box in doubt could have refused the cap or the start, which breaks no promise. |
+| An abandonment by a spare | Not proved. Abandonment is our own rule, and a box could leave such a stream stalled. |
+| A gateway with no neighbour | Not proved. Refusing every start there is useless, but breaks no promise. |
+
+### [The routers' cases](what-a-router-cannot-know.md)
+
+| case | verdict |
+| --- | --- |
+| A sudden deep fade behind a bridged radio, and rivals that cannot decode each other | They stand for the first losses, since to grant no upper layers would miss the optimum. How long the losses last is not proved. |
+| A start under ECMP, a limit from another branch, and a rise in delay that slows downloads | Each is already the refusal or the wait, and breaks none of the five promises. The 20 s and the second dip are not proved. |
+| A router that drops a stream in silence | The two worlds do look alike. But elsewhere a silence is reported as a stall, and a viewer could be required to answer. It stays a bug. |
+| Viewers that answer no ping stall one by one. | Not proved. They could be refused. |
+| The first flood from a radio that claims too much | Not proved. Downloads can wait. |
