@@ -39,3 +39,5 @@ Hops of 90 to 150 ms, and all hops of long routes, are polled every 20 s. On fou
 **Tests.** Those of slow hops in `tests/protocol/test_breaks.py`, and of sixteen hops in `tests/protocol/flows/test_long_routes.py`.
 
 **Chaos.** All five seeds pass. Of 400 runs from seed 81000000, one had a stale rate before, and none after. Seed 81000367 then left a start unanswered. It is the known case of a start that its home's crash interrupts, and that has no room afterwards.
+
+**An evening.** One simulated run of 150 relays and 60 streams for 90 s kept every promise with no stall, before and after this fix with the extra probes. The picture went from 0.971 to 0.972, and control traffic from 23.9 to 25.6 kbps a relay.
