@@ -20,3 +20,4 @@ A film must get 95% of its twin over the run, and 70% in any 30 s. A transfer mu
 - In seed 1, a download beside two films with segments of 1 and 2 s got 3.9 Mbps, against 5.6 unshaped. Loans follow use a quarter of a second late, and a film's last reading counts for another quarter.
 - In the failed run of seed 5, a starved relay took its stopped neighbour for a tail, and that neighbour's downloads got a fifteenth for 45 s. The grants suggest that it had learned far too low a capacity. That, the failure of seed 7 and the timeout were not traced.
 - In a shortened seed 5, a neighbour came back during a tail's first trial and shaped an upload, which drained the queue of the way back. The trial was believed, at 3.8 Mbps for a link of 20, and downloads had a third for 8 s.
+  Once a tail's fence was lifted at its relay's return, two of three runs still had such a dip, of about 12 s.

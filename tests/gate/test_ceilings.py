@@ -84,3 +84,13 @@ def test_a_class_that_the_firewall_chooses_lifts_no_ceiling(roofs, hook, rule):
     passed, seconds = flood(roofs, roofs.household("a", "198.51.100.0/24")[0], "10.64.7.2")
     assert 300 < passed < most_packets(100, seconds)
     roofs.namespace().feed("nft -f -", [roofs["a"].namespace.run("nft list ruleset")])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="telling a neighbour from the internet takes the mark")
+def test_a_firewall_mark_lifts_no_ceiling_on_the_gateways_own_lan(roofs):
+    roofs.wire("a", "b"), roofs.household("a", "10.64.7.0/24")
+    list_households(roofs["a"], FILE)
+    own = "table ip marks { chain c { type filter hook forward priority 0; meta mark set 7; }; }"
+    roofs["a"].namespace.feed("nft -f -", [own])
+    passed, _ = flood(roofs, roofs.household("a", "198.51.100.0/24")[0], "10.64.7.2")
+    assert 300 < passed < SENT / 2
