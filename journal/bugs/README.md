@@ -19,6 +19,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A long chain of preempted streams resumes late](a-chain-of-preempted-streams.md)
 - [The origin changed codec in the middle of a transport stream](a-change-of-codec-in-a-transport-stream.md)
 - [A change of title could hang](a-change-of-title-hangs.md)
+- [A channel's highest bitrate never expired](a-channels-highest-bitrate-never-expired.md)
 - [A clone stops the streams of an origin that is cut off](a-clone-that-is-cut-off.md)
 - [A resume with a closed range got the rest of another rendition](a-closed-range-was-spliced.md)
 - [A closing client gave up its stop while its home was catching up](a-closing-client-gave-up-its-stop.md)
@@ -41,6 +42,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [Utility dips when a deal must change in a steady state](a-dip-when-a-deal-changes.md)
 - [A dish was taken for a cable](a-dish-taken-for-a-cable.md)
 - [A copy of a disk from before its first boot lost every stream](a-disk-that-still-said-new.md)
+- [A stream stayed active while a firewall dropped it before routing](a-drop-before-routing-left-a-stream-active.md)
 - [A fade behind a paused relay reaches its sender late](a-fade-behind-a-pause.md)
 - [A fade that came during a raise got past the guard](a-fade-during-a-raise.md)
 - [A start was squeezed in after 20 s of loss, beside a link that had faded](a-fade-late-in-a-loss.md)
@@ -49,6 +51,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A start was squeezed in beside a link that had faded while its guard was away](a-fade-that-only-the-receiver-saw.md)
 - [A fade to under a twentieth preempted nobody](a-fade-under-a-twentieth-preempted-nobody.md)
 - [One false report disabled a home for good](a-false-incarnation.md)
+- [A faulty line in a capacity file was ignored in silence](a-faulty-capacity-line-was-ignored.md)
 - [A fence held a stopped relay's router to the speed of other links](a-fence-slowed-a-stopped-relays-router.md)
 - [A plain file waits for 15 s after a film of a low rate](a-file-waits-after-a-low-film.md)
 - [A film in two codecs stayed at its lowest rendition](a-film-in-two-codecs-stayed-at-its-lowest.md)
@@ -67,6 +70,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [Harmless power cuts pushed out the gap that mattered](a-gap-was-pushed-out.md)
 - [A gate filled its relay's memory of stops](a-gate-fills-the-memory-of-stops.md)
 - [A gate stopped a stream after 3 s, and not 15](a-gate-forgets-the-first-burst.md)
+- [A restarted gate forgot a stop that was over ten minutes old](a-gate-forgot-an-old-stop.md)
 - [A restarted gate stopped its old streams one at a time](a-gate-stopped-its-old-streams-in-turn.md)
 - [A group that does not exist](a-group-that-does-not-exist.md)
 - [A guard preempted a small stream for a large one that could not run](a-guard-preempted-the-wrong-stream.md)
@@ -93,6 +97,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [The emulator answered 500 to a fault whose body came after its headers](a-late-body-failed-the-emulators-faults.md)
 - [Behind a proxy that leaves no sign, a late cap undid a confirmed one](a-late-cap-behind-an-unseen-proxy.md)
 - [Streams took 8 s to resume](a-late-hub-made-its-village-begin-again.md)
+- [A late relay counted its own wait in a ping's round trip](a-late-relay-timed-its-own-wait.md)
 - [A fall whose report came late still got a full grace](a-late-report-got-a-full-grace.md)
 - [A crash was reported late after bad air had ended](a-late-stall-after-bad-air.md)
 - [A stop that waited for replicas was forgotten early](a-late-stop-was-forgotten-early.md)
@@ -110,6 +115,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A live channel in two codecs changed its set](a-live-channel-changed-its-set.md)
 - [A live manifest changed its number of tracks](a-live-manifest-changed-its-tracks.md)
 - [A gateway with no neighbour waited for ever](a-lone-gateway-waited-for-ever.md)
+- [A lone stream stayed at a low layer after a fade](a-lone-stream-stayed-low-after-a-fade.md)
 - [The sound is early after a long dropout in a `.ts` recording](a-long-dropout-in-a-ts.md)
 - [A start that had waited through a long outage was refused as cancelled](a-long-outage-cancelled-a-start.md)
 - [The origin booked a guess after a long pause, and another playlist's rate after its restart](a-long-pause-was-booked-at-a-guess.md)
@@ -120,8 +126,10 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A stream that was stopped as lost went back into doubt](a-lost-stream-in-doubt-again.md)
 - [A manifest could be too long for a datagram](a-manifest-that-did-not-fit.md)
 - [A link that wobbles is planned below its lowest capacity](a-margin-below-a-wobble.md)
+- [A packet with a firewall mark and a class had no ceiling](a-mark-and-a-class-lifted-a-ceiling.md)
 - [The largest merged session no longer fitted in a datagram](a-merged-session-outgrew-its-datagram.md)
 - [A missed start did not return for a follower that shows no version](a-missed-start-needed-a-version.md)
+- [One missing variant hid a sampled title](a-missing-variant-hid-a-title.md)
 - [A move stalled a stream although all its routes were whole](a-move-stalled-on-whole-routes.md)
 - [A moving stream is its own rival](a-moving-stream-was-its-own-rival.md)
 - [A refused start ran, because its name had been freed on one disk only](a-name-was-used-before-its-stop-was-forgotten-for-good.md)
@@ -133,6 +141,8 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A new steward's price took away a layer in still air](a-new-steward-priced-out-a-layer.md)
 - [A pause just after a restart abandoned confirmed streams](a-pause-counted-as-abandonment.md)
 - [One pause of the home stalled a client's senders for 26 s](a-pause-paced-senders-for-26-s.md)
+- [A paused channel got its top variant as its base layer](a-paused-channel-got-its-top-as-base.md)
+- [A paused home was misreported](a-paused-home-was-misreported.md)
 - [A pause of the origin lifted an operator's cap](a-paused-origin-lifted-a-cap.md)
 - [A slow reader that was paused got a rate that had lapsed](a-paused-reader-got-a-lapsed-rate.md)
 - [A sender that was paused during its start applied an old grant](a-paused-sender-applied-an-old-answer.md)
@@ -151,7 +161,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [An emulated radio found a new neighbour through a partition](a-radio-heard-through-a-partition.md)
 - [A radio held the television for good](a-radio-held-the-television.md)
 - [Streams lost their marks behind a radio that rewrites MAC addresses](a-radio-that-rewrites-mac-addresses.md)
-- [A stream is raised into the air of others just after a relay on their path restarts](a-raise-just-after-a-restart.md)
+- [A stream was raised into the air of others just after a relay on their path restarted](a-raise-just-after-a-restart.md)
 - [Two raises that crossed a fade were cut late](a-raise-that-crosses-a-fade.md)
 - [A raise to a fifth layer waited behind downloads](a-raise-to-a-fifth-layer-waited-behind-downloads.md)
 - [A random tag is rolled back](a-random-tag-is-rolled-back.md)
@@ -195,6 +205,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A returning sender stopped another program's stream](a-returning-sender-stopped-a-namesake.md)
 - [One asker's stop came back with a replica, and ended another asker's stream](a-returning-stop-of-another-asker.md)
 - [A stream that came back preempted a bystander that fitted](a-returning-stream-preempted-a-bystander.md)
+- [A revoked token kept following grants](a-revoked-token-kept-following.md)
 - [A rival history from a rollback won while a second neighbour was down](a-rival-beside-a-dead-neighbour.md)
 - [A rival that had been busy before forgot the last capacity of a link that was down](a-rival-forgot-the-capacity-of-a-link-that-is-down.md)
 - [After a rollback to an unreleased build, a revived stream stays in doubt](a-rollback-awaits-a-follower.md)
@@ -214,14 +225,18 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A second box with voters of its own](a-second-box-with-its-own-voters.md)
 - [A second camera with no label was shown in place of the first](a-second-camera-with-no-label.md)
 - [A third link's second fade in a loss was heeded late](a-second-fade-beside-an-unheard-relay.md)
+- [Resubscribing was too slow after a second pause, and too fast on a very slow link](a-second-pause-and-a-very-slow-link.md)
 - [A second screen name made many channels of one](a-second-screen-name-multiplies-a-channel.md)
 - [A second screen took the first one's share](a-second-screen-takes-the-firsts-share.md)
 - [A second start let the first into an unheard relay's upper layers](a-second-start-lifted-the-wait-for-unheard-layers.md)
 - [An operator's stop left no trace after the sender's own](a-second-stop-left-no-trace.md)
+- [A sender's grant went to the wrong address after a move back, or a restart](a-senders-addresses-across-moves-and-restarts.md)
 - [Whoever got a sender's old address had its grant](a-senders-old-address-kept-its-grant.md)
 - [A sender's pause deepened a throttle's cut](a-senders-pause-deepened-a-throttles-cut.md)
 - [A sender hung or fell silent in states that nobody had planned](a-senders-unplanned-states.md)
 - [The origin dropped a server's request for a password](a-servers-challenge-was-dropped.md)
+- [A server's segment was paced as another title's](a-servers-segment-went-to-the-wrong-title.md)
+- [A fade behind a radio with a short queue was never learned](a-short-queue-hides-a-fade.md)
 - [A key whose URL is signed anew in each playlist got 404](a-signed-key-was-not-found.md)
 - [A film broke off when its manifest's signed URL expired](a-signed-manifest-expired.md)
 - [A neighbour's pause, or an outage, was learned as a queue](a-silence-was-learned-as-a-queue.md)
@@ -257,6 +272,8 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A sector's pace went by the relays in reach](a-stopped-neighbour-slowed-its-sector.md)
 - [Stopping one rooftop's relay cut a download at another to 40%](a-stopped-relay-quartered-a-bystander.md)
 - [A stopped relay still quarters a download at another rooftop](a-stopped-relay-still-quarters-a-download.md)
+- [A stopped relay's figure was forgotten, and a link with none counted as fast](a-stopped-relays-figure-was-forgotten.md)
+- [Streams to a stopped relay's own address get 10 Gbps](a-stopped-relays-own-address-has-no-figure.md)
 - [A neighbour that no disk named undid later changes, and its own were never salvaged](a-stranger-outranked-the-home.md)
 - [A running home took an overlooked copy for its successor's](a-stranger-passes-for-a-successor.md)
 - [A stream that was admitted beyond its share was evicted](a-stream-beyond-its-share-was-evicted.md)
@@ -265,6 +282,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A sudden fade on 802.11 costs base packets](a-sudden-fade-on-wifi.md)
 - [A sender kept its rate after its machine had been suspended](a-suspended-sender-keeps-its-rate.md)
 - [A table outlived a rollback, and cleared base layers' marks](a-table-outlives-a-rollback.md)
+- [A tail's fence outlived its tail](a-tails-fence-outlived-its-tail.md)
 - [A tail's first hop counted as 10 Gbps although it had a figure](a-tails-first-hop-counted-as-10-gbps.md)
 - [A test of a ceiling measured what a thread had read](a-test-measured-what-a-thread-had-read.md)
 - [A test that timed pytest's garbage collection](a-test-that-timed-the-collector.md)
@@ -286,6 +304,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A void stream held its name after a merge](a-void-stream-held-its-name.md)
 - [A home lost a quorum that it already had](a-vote-died-with-its-voter.md)
 - [A cap that waited for a commit undid a later one](a-waiting-cap-lost-its-place.md)
+- [A wide channel missed its upper part](a-wide-channel-missed-its-upper-part.md)
 - [A start took the air of a stream whose route was withdrawn for a moment](a-withdrawn-route-gives-up-its-seats.md)
 - [A download's own acknowledgements took half of its link](acknowledgements-halved-a-download.md)
 - [A stream was `active` again and again on a link that had failed one way](active-again-on-a-one-way-link.md)
@@ -310,6 +329,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [An old stop ended a later stream with the very same request](an-old-stop-ends-a-later-stream.md)
 - [A table that 2.0.0 had left stopped all enforcement](an-older-table-stopped-enforcement.md)
 - [A home whose only voter dies saves nothing](an-only-voter-died.md)
+- [An outage of the server or the path lifted an operator's cap](an-outage-behind-the-origin-lifted-a-cap.md)
 - [An outvoted voter undid later changes](an-outvoted-voter-won-later.md)
 - [A start that was never answered evicted a stream](an-unanswered-start-evicts.md)
 - [An admitted stream that fitted stayed stalled after its home's restart](an-unfollowed-stream-stays-stalled.md)
@@ -334,6 +354,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [The checkers excuse too much around a reroute](checkers-added-up-rivals.md)
 - [Clocks, or who started last, decided between two caps](clocks-and-boots-ordered-caps.md)
 - [Cloned origins stopped each other's streams](cloned-origins-stop-each-others-streams.md)
+- [The origin ignored If-Match and If-None-Match](conditional-requests-were-ignored.md)
 - [A guard took one group for two when a conflict changed hands](conflict-among-rivals.md)
 - [A cut lost base packets behind a key frame](cut-lost-base-packets-behind-a-key-frame.md)
 - [A stream that was cut off stayed active, and ended at the gateway](cut-off-stream-ended-at-the-gateway.md)
@@ -354,6 +375,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [Some films filled the queue of upper layers](films-in-the-queue-of-upper-layers.md)
 - [Films to one address share a queue at later relays](films-to-one-address-share-a-queue.md)
 - [A household's flood of port 7401 took the relay's processor](flood-of-the-relays-port.md)
+- [A relay said that it shaped while a flowtable bypassed its rules](flow-offloading-went-unnoticed.md)
 - [A start was refused although another client had just followed its stream](followed-and-then-refused.md)
 - [A household behind an observing relay forged the base layer's mark](forged-marks-behind-an-observer.md)
 - [Forged sources filled the gate on a kernel without `nft_fib_inet`](forged-sources-filled-a-gate-without-fib.md)
@@ -396,6 +418,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [Many films wait long at a later relay](many-films-wait-at-a-later-relay.md)
 - [A film with many subtitles lost most of them](many-subtitles-were-left-out.md)
 - [Thousands of waiting caps are answered late](many-waiting-caps.md)
+- [Some files with a byte order mark, or in UTF-16, were refused with no cause](marks-and-utf-16-gave-no-cause.md)
 - [Marks are lost for some seconds when a bridged radio's address changes](marks-are-lost-when-a-radio-is-replaced.md)
 - [Missing rules were neither reported nor made again](missing-rules.md)
 - [The packager published half a film](more-broken-films-were-published.md)
@@ -432,6 +455,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A household's pings came back as control traffic](pings-went-first.md)
 - [Some players give up in long outages (open)](players-give-up-in-long-outages.md)
 - [A villager took all of the village's channels by reloading playlists](playlists-take-a-villages-channels.md)
+- [Playlists that differ only in their query shared a bitrate](playlists-with-one-path-shared-a-sample.md)
 - [A preempted stream was told `stalled` late](preempted-on-a-broken-path.md)
 - [A film's byte ranges got 404 after the origin's restart](ranges-got-404-after-a-restart.md)
 - [The read-only token could kill or stall a relay](read-only-token-stops-a-relay.md)
@@ -450,6 +474,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [RTS/CTS stayed on after a restart](rts-stayed-on.md)
 - [Saved prices were dropped before they could be used](saved-prices-are-dropped.md)
 - [Saved prices never expired](saved-prices-never-expired.md)
+- [Screens held each other up](screens-held-each-other-up.md)
 - [Screens that had left took turns with the stream, while the real viewer waited](screens-that-left-took-turns.md)
 - [A stalled stream lost its seats as routes returned hop by hop](seats-lost-as-routes-return-hop-by-hop.md)
 - [A start took a stalled stream's air between a heal and the return of the routes](seats-lost-between-a-heal-and-the-routes.md)
@@ -489,6 +514,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [The library kept an active rate through a stall](the-library-keeps-a-stale-rate.md)
 - [In the library, an older cap landed after a newer one](the-librarys-older-cap-landed-last.md)
 - [The recipe for going live lost an event's last seconds](the-live-recipe-lost-an-events-end.md)
+- [The map called a full link idle](the-map-called-an-unread-link-idle.md)
 - [The map dropped the streams that a restarted home had yet to recover](the-map-dropped-streams-in-doubt.md)
 - [The map's page showed old or unknown figures as current](the-map-showed-old-figures-as-current.md)
 - [The map showed dead relays as up, or forgot them](the-map-stopped-polling-or-forgot.md)
@@ -500,9 +526,11 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [The origin overwrote an operator's cap](the-origin-overwrote-an-operators-cap.md)
 - [The origin sent less than the grant](the-origin-sent-less-than-the-grant.md)
 - [The origin showed a private video, and a password](the-origin-shows-too-much.md)
+- [The origin's restart forgot who was watching](the-origins-restart-forgot-who-was-watching.md)
 - [A paced interface sends faster than its radio](the-pace-is-faster-than-the-radio.md)
 - [The packager misreads a film's length, or finds none](the-packager-misreads-a-length.md)
 - [The packager took the first sound track, and not the default](the-packager-took-the-first-sound.md)
+- [The packager took the wrong track](the-packager-took-the-wrong-track.md)
 - [The picture was late after a long still](the-picture-was-late-after-a-still.md)
 - [The watch page and the demo misled their viewers](the-watch-page-misled.md)
 - [Some players got the wrong language](the-wrong-language.md)
