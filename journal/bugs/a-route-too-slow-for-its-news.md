@@ -11,7 +11,7 @@ The sum alone could be old, since an idle link is never measured again, and the 
 
 **The cost.** Such starts are refused, and the origin and the gate serve their viewers unmanaged. Release 2.0.0 refused every route of over 8 hops. The audit now accepts this refusal, from the scenario's own delays.
 
-**Since then,** [a lease counts a pulse's true age](a-stale-rate-on-slow-hops.md). So a break is told in time on every route, and no stream runs on one of over 2.5 s.
+**Since then,** [a lease counts a pulse's true age](a-stale-rate-on-slow-hops.md). So a crash is told in time on slow routes too, and no stream runs on one of over 2.5 s.
 
 **Still open.** Between 1.44 and 2.5 s a stream runs, and its cuts are late by the excess. Stalling it would deny an admitted stream a base layer that fits.
 

@@ -41,3 +41,6 @@ Hops of 90 to 150 ms, and all hops of long routes, are polled every 20 s. On fou
 **Chaos.** All five seeds pass. Of 400 runs from seed 81000000, one had a stale rate before, and none after. Seed 81000367 then left a start unanswered. It is the known case of a start that its home's crash interrupts, and that has no room afterwards.
 
 **An evening.** One simulated run of 150 relays and 60 streams for 90 s kept every promise with no stall, before and after this fix with the extra probes. The picture went from 0.971 to 0.972, and control traffic from 23.9 to 25.6 kbps a relay.
+
+**Still open.** A tester cut a hop one way behind queues of 1.5 s toward the home, and the stall came after 3.9 to 7.7 s, as before this fix. By reading, there are two causes. Half a round trip understates a queue that is all on one side.
+And a pulse shows only that the way upstream works, so a failure downstream still waits for the far relay's timeout, which grows with the delay. Dating each pulse from a time of the upstream relay's that it echoes would mend both, and was not tried.

@@ -62,6 +62,12 @@ def test_two_relays_on_a_slow_hop_do_not_go_on_telling_each_other_that_they_are_
         assert simulation.grant("s").state is State.ACTIVE
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-stale-rate-on-slow-hops.md")
+def test_a_very_slow_link_that_fails_only_in_the_streams_direction_stalls_it_within_3_s():
+    hazards = Hazards(losses=(OneWayLoss("b", "c", 20, 99, 1),))
+    assert last_active(Simulation(path(2, control=Control(600, 0), duration_s=35), hazards).finish()) <= 20 + 3
+
+
 def seconds_after_a_crash(hops, victim, pauses):
     simulation = Simulation(path(hops, duration_s=16), Hazards(power_cuts=True))
     for relay, begin, length in pauses:
