@@ -437,6 +437,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A relay that was catching up kept the rules from before its crash](old-rules-while-catching-up.md)
 - [One address filled the origin's memory](one-address-fills-the-origins-memory.md)
 - [One address stalled every viewer](one-address-stalls-the-origin.md)
+- [One bad byte voided a capacity file](one-bad-byte-voided-a-capacity-file.md)
 - [One bad disk hid a panel, and its stream's name was given away](one-bad-disk-hid-a-panel.md)
 - [One end of a lossy link was impatient](one-end-of-a-lossy-link-was-impatient.md)
 - [One household's ladder kept every stream running](one-ladder-ends-all-reviews.md)

@@ -8,6 +8,6 @@
 
 **Cost.** A viewer who leaves during an outage keeps its airtime that much longer.
 
-**What a tester of the fix found.** One slow title kept every departed viewer's stream, so now only households that have asked since the outage began are spared. A short second break cancelled the grace of a long one, so it now prolongs it. That grace also let a closed player hold up its home's next screen, and now gives way to one.
+**What a tester of the fix found.** One slow title kept every departed viewer's stream, so now only households that have asked since the outage began are spared. A short second break cancelled the grace of a long one, so it now prolongs it. That grace also let a closed player hold up its home's next screen, and now gives way to one. The next tester hung the server in the middle of a segment, so a viewer now also counts as held while its answer waits for the source.
 
 **Test.** `tests/video/test_kept_places.py`.

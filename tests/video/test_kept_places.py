@@ -204,6 +204,23 @@ async def test_a_second_screen_gets_a_layer_although_the_path_has_no_room_for_th
         assert home.running()[-1]["ladder"][-1][0] >= 1500
 
 
+@pytest.mark.slow
+@in_a_loop
+async def test_a_viewer_keeps_its_stream_while_the_server_hangs_in_the_middle_of_its_segment():
+    async def half_a_file(request):
+        response = web.StreamResponse(headers={"Content-Length": "10000000"})
+        await response.prepare(request), await response.write(bytes(1000)), await has_ended.wait()
+        return response
+
+    has_ended = asyncio.Event()
+    async with server(half_a_file) as url, origin(url, home := Home(), terms=Terms(idle_s=2)) as player:
+        await (await player.get("/film/1.ts")).content.readexactly(1000)
+        await asyncio.sleep(6)
+        is_running = bool(home.running())
+        has_ended.set()
+    assert is_running
+
+
 def test_an_outage_ends_with_an_answer_or_when_nobody_asks_or_after_ten_minutes(monkeypatch):
     def is_on_after(*asked_at, now, is_answered=False):
         outage = Outage()

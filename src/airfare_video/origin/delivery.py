@@ -170,7 +170,9 @@ class Answer:
         """Gives the number of bytes that it has sent."""
         sent, size = 0, math.inf if body.size is None else body.size
         while self._request.method != "HEAD" and sent < size:
-            if not (ready := int(min(await body.ready(), size - sent))):
+            with self._viewer.holding():  # It has not left while it waits for the source.
+                ready = int(min(await body.ready(), size - sent))
+            if not ready:
                 if body.size is None:
                     break
                 raise VideoError("the file has ended early")

@@ -20,5 +20,10 @@ def test_a_faulty_line_is_reported_and_its_neighbour_does_not_get_the_bare_figur
 
 def test_a_capacity_file_in_utf_16_is_reported(tmp_path):
     (path := tmp_path / "mbps").write_text("40\n", "utf-16")
-    assert not read_capacity_file(path, (faults := []).append)
+    assert not any(read_capacity_file(path, (faults := []).append).values())
     assert "UTF" in faults[0]
+
+
+def test_a_comment_in_latin_1_spoils_no_figure(tmp_path):
+    (path := tmp_path / "mbps").write_text("# Mühle\nmill 2\n", "latin-1")
+    assert read_capacity_file(path) == {"mill": 2000}
