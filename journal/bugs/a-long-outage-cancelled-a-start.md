@@ -6,8 +6,6 @@
 
 **The cause.** A start is refused if a stop may have come and been forgotten since it was first sent. A restarted home dated all its earlier forgettings at its start.
 
-**The fix.** It dates them at its last write, which now records the time of day. A clock that has gone back, or a restored disk, gives the old, cautious date. A clock that has jumped ahead can let a retry of over ten minutes pass.
+**A fix that was undone.** The home dated them by the time of day of its last write. A tester booted a home with its clock an hour slow, and restarted it with the right time. The error passed for an outage, and a late retry undid a confirmed stop, in 2 runs of 2. That is worse than a false refusal, so the bug is open.
 
-**The cost.** Nine bytes in each write.
-
-**The test.** The one on a long outage in `tests/protocol/test_order_of_requests.py`.
+**The test.** The expected failure on a long outage in `tests/protocol/test_order_of_requests.py`.

@@ -685,6 +685,9 @@ def test_a_start_that_was_first_sent_before_a_forgotten_stop_does_not_undo_it(fa
     assert ask(simulation, "a", Start(NEWS, waited_s=waited_s)).result is result
 
 
+@pytest.mark.xfail(
+    strict=True, reason="Only a wall clock shows how long a home was off, and a wrong one undoes a stop."
+)
 def test_a_start_that_has_waited_through_a_long_outage_is_not_refused_for_a_stop_that_was_forgotten_before():
     simulation = admitted()
     assert ask(simulation, "a", Stop("s")).result is Result.OK
