@@ -319,6 +319,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [An H.264 ladder was dropped if a dearer HEVC set came first](an-h264-ladder-was-dropped.md)
 - [An idle home did not notice its pause](an-idle-home-missed-its-pause.md)
 - [Two old disks that had missed a restart lost a stop, or undid a new cap](an-incarnation-used-twice.md)
+- [An interrupted start gets 503 for ever, and a confirmed one can lose its rank](an-interrupted-start-was-never-answered.md)
 - [One invalid name stalled all the streams of a client](an-invalid-name-stalled-a-client.md)
 - [An IPv6 sender's grant was open to its whole LAN](an-ipv6-senders-grant-was-for-its-whole-lan.md)
 - [An offloaded burst loses its end](an-offloaded-burst-loses-its-end.md)

@@ -65,4 +65,5 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 | `prompt-lanes-beside-an-advertisement.patch` | two economies of the transport, taken back for the default core | [changed-tests-of-2.0](../changed-tests-of-2.0.md) |
 | `chaos/` | restarts in full meshes with lopsided links | [the-stewards-rarer-wrong-answers](../the-stewards-rarer-wrong-answers.md) |
 | `three-of-five.patch` | commits on three of five replicas | [a-power-cut-stalled-a-gateway](../bugs/a-power-cut-stalled-a-gateway.md) |
+| `every-written-start-is-admitted.patch` | a recovered home ranks every saved start | [an-interrupted-start-was-never-answered](../bugs/an-interrupted-start-was-never-answered.md) |
 | `every-restart-waits.patch` | a restarted home waits for every former neighbour | [ten-minutes-passed-for-evidence](../bugs/ten-minutes-passed-for-evidence.md) |
