@@ -1,7 +1,7 @@
 # The known bugs of 2.0.0, and what became of them
 
 Testers of `987dcbae` left a script for each find, and a survey of that commit numbered the older bugs K1 to K113. [The known issues](../docs/known-issues.md) describe the open ones, and [bugs/](bugs/README.md) each fix.
-A fixed script exited with 0 after its fix, in one run. They were not all repeated on the last commit. Those that send a cap now need a client that follows a 307.
+A fixed script exited with 0 after its fix, in one run. All but those of `stress` exited with 0 again at about `da542764`, two of them from adapted copies. One needed a second run, as the table of failures says. Those that send a cap now need a client that follows a 307.
 
 | scripts and rows | verdict |
 | --- | --- |
@@ -20,21 +20,22 @@ A fixed script exited with 0 after its fix, in one run. They were not all repeat
 | `pages` 1 to 7 | fixed. The first was not seen in a browser |
 | `pages` 8 to 12; packages that are reinstalled | fixed |
 | the finds with no script about emulated neighbours in `doctor`, and a relay shown twice | not reached |
-| K1, K2, K43, K71, K73, K75, K78, K95, K97, K104, K109 | fixed |
+| K1, K2, K18, K43, K48, K71, K73, K75, K78, K95, K97, K104, K109 | fixed |
 | K13, K14, K23, K25, K53, K83, K105, K106 | their tests or named seeds pass |
-| K4, K5, K6, K7, K12, K16, K17, K20, K21, K36, K44 to K48, K51, K58, K60, K62, K77, K79, K86, K87, K110 | fixed in part |
-| K54 | the false `ok` is gone, but some repeats get 503 until there is room. Refusing those lost a confirmed start |
+| K4, K5, K6, K7, K12, K16, K17, K20, K21, K36, K24, K44 to K47, K51, K56, K58, K60, K62, K77, K79, K86, K87, K103, K110 | fixed in part |
+| K54 | the false `ok` is gone, but some repeats get 503 until there is room. Refusing those lost a confirmed start, and [admitting them](bugs/an-interrupted-start-was-never-answered.md) let unanswered starts evict others |
 | K63 | changed, but no test shows it fixed |
 | K26, K84 | fixed for homes with seven neighbours, and else worse than in 2.0: a home waits for any replica that may have the only good copy |
 | K31 | open, and longer, for the same reason |
-| K8, K103 | tried and failed |
-| K18 | [fixed](bugs/sudden-loss-stalled-a-stream.md) |
+| K8, K9 | tried and failed |
+| K50 | [impossible](what-a-router-cannot-know.md), for the first losses |
+| K15 | not seen again, in two runs |
 | K11 | impossible in part, and else open |
-| K9, K22, K24, K27, K50, K52, K56, K57, K59, K64 | open, with no fix tried |
+| K22, K27, K52, K57, K59, K64 | open, with no fix tried |
 | K35, K38 to K42, K98 to K102 | gone with the old core |
 | K49, K61, K69, K74, K76 | not bugs: abandonment is by design, ECMP gets a clear refusal, the brief defines capacity by groups, and encryption and logins would be features |
 | K96 | a departure of the design from "decide locally", which breaks none of the listed promises |
-| K3, K10, K15, K19, K28 to K30, K32 to K34, K37, K55, K65 to K68, K70, K72, K80 to K82, K85, K88 to K94, K107, K108, K111 to K113 | not reached |
+| K3, K10, K19, K28 to K30, K32 to K34, K37, K55, K65 to K68, K70, K72, K80 to K82, K85, K88 to K94, K107, K108, K111 to K113 | not reached |
 
 ## What the fixes cost the evening
 
@@ -67,6 +68,20 @@ The same was done at `23ea3071`, again with no promise broken. In the third pair
 | switches of layer for each stream-minute | 1.90, 1.87, 1.91 | 1.96, 1.86, 1.87 |
 | longest overload, s | 1.60, 1.70, 1.80 | 1.55, 1.70, 1.60 |
 
+And again at `bd4a760f`, with no promise broken.
+
+| seeds 90301, 90302, 90303 | `987dcbae` | `bd4a760f` |
+| --- | --- | --- |
+| picture | 0.9805, 0.9823, 0.9821 | 0.9805, 0.9816, 0.9821 |
+| median start, s | 2.31, 2.29, 2.30 | 2.15, 2.29, 2.30 |
+| slowest 1% of starts, s | 4.29, 3.92, 3.71 | 4.15, 3.85, 3.76 |
+| a relay's processor, % | 0.71, 0.63, 0.58 | 0.66, 0.65, 0.61 |
+| its control traffic, kbps | 5.4, 5.4, 4.8 | 5.7, 5.6, 5.1 |
+| that of the busiest, kbps | 125, 85, 70 | 128, 87, 78 |
+| syncs a minute at the busiest | 134, 128, 111 | 174, 158, 139 |
+| switches of layer for each stream-minute | 1.84, 1.85, 1.93 | 1.86, 1.93, 1.97 |
+| longest overload, s | 1.50, 1.70, 1.60 | 1.75, 1.45, 1.55 |
+
 ## Tests that failed on the way
 
 | test | cause |
@@ -74,6 +89,8 @@ The same was done at `23ea3071`, again with no promise broken. In the third pair
 | one ceiling over a household's prefixes | It counted what a thread had read, and TCP hands over in bursts. The kernel counts now. |
 | the seventeenth hop | Two dips of the product: [a lapsed loan](a-loan-that-lapsed.md), and a new household that could not borrow its own reservation. |
 | unshaped speed within 5 s of a fault | Delayed acknowledgements while the reader was held up. The test's household acknowledges at once now. |
+| the flood with a claimed capacity | It lost one base packet in a full run on a loaded machine. Throttles now hold for 2 s. Of 20 loaded runs since, none lost a packet, and in one the flood was too slow. |
+| the script `cap_undone_without_a_clock` | On a loaded machine, its first cap had no `ok` for 60 s. That is not traced. It looks like the known wait of a home that crashes within 5 s of a replica's death. |
 | `test_hostile` | A crash: the ratio of a tiny reading to a huge one was 0, and its logarithm was taken. Fixed. |
 | `test_slow_relays` at 8 ms | K17, which is open. The gateway's steps take 0.4 to 0.6 s, and 0.75 s stalls its senders. 1 of 8 seeds did so before pools, and 2 of 8 after. Holding pools' messages back changed nothing. Its own seed passes by timing. |
 | `test_bursts`, `test_close_calls` | They too pass by their seeds: 2 and 4 of 12 others are late. |

@@ -429,6 +429,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [New stamps raised a stream's price, and it gave up a layer](new-stamps-raised-a-price.md)
 - [A home that was killed just after it gained neighbours waited for a dead one](new-voters-had-no-vote.md)
 - [A rival was raised too soon when the news of a restart was held up](news-of-a-restart-was-held-up.md)
+- [nft can abort if it lists a table that is being replaced](nft-aborts-while-a-table-is-replaced.md)
 - [nginx held a follower's grants back](nginx-held-grants-back.md)
 - [The recipe for nginx counted all IPv4 homes as one](nginx-joins-ipv4-homes.md)
 - [A player cannot seek in a plain `.ts` recording](no-seeking-in-a-plain-ts-file.md)

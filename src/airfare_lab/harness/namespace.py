@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import os
 import shutil
+import signal
 import subprocess
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
@@ -12,8 +13,19 @@ from airfare_lab.harness.processes import Process, running
 
 CLONE_NEWNET = 0x40000000
 OWN = Path("/proc/thread-self/ns/net")
+MOST_TORN_LISTINGS = 2
 
 _libc = ctypes.CDLL(None, use_errno=True)
+
+
+def _output_of(words: Sequence[str], torn: int = 0) -> str:
+    """nft starts a listing again if the rules change under it, but can abort before it notices that they have."""
+    try:
+        return subprocess.check_output(words, text=True)
+    except subprocess.CalledProcessError as error:
+        if words[0] == "nft" and "list" in words and error.returncode == -signal.SIGABRT and torn < MOST_TORN_LISTINGS:
+            return _output_of(words, torn + 1)
+        raise
 
 
 def what_is_missing(*programs: str) -> str | None:
@@ -49,7 +61,7 @@ class Namespace:
 
     def run(self, *commands: str) -> str:
         with self.entered():
-            return "".join(subprocess.check_output(command.split(), text=True) for command in commands)
+            return "".join(_output_of(command.split()) for command in commands)
 
     def feed(self, command: str, lines: Iterable[str]) -> None:
         """Runs a program that reads its commands from its input."""
