@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import signal
 import socket
 import threading
@@ -82,14 +83,27 @@ class _Run:
     async def _live(self, number):
         kbps = [0] * self._story.seconds
         for spell in self._story.homes[number].spells:
-            await self._until(spell.start)
-            connecting = asyncio.to_thread(self._connect, number)  # If it times out, the whole spell is silent.
-            with contextlib.suppress(TimeoutError), contextlib.closing(await connecting) as flow:
+            if not (flow := await self._keep_connecting(number, spell)):
+                continue
+            with contextlib.closing(flow):
                 for second in spell:
                     before = flow.received
                     await self._until(second + 1)
                     kbps[second] = round((flow.received - before) / 125)
         return kbps
+
+    async def _keep_connecting(self, number, spell):
+        """An outage can leave no route. The seconds without a connection count as silent."""
+        for second in spell:
+            await self._until(second)
+            try:
+                return await asyncio.to_thread(self._connect, number)
+            except TimeoutError:
+                return None
+            except OSError as error:
+                if error.errno not in (errno.EHOSTUNREACH, errno.ENETUNREACH):
+                    raise
+        return None
 
     def _connect(self, number):
         mesh, home, port = self._mesh, self._story.homes[number], FIRST_PORT + number
