@@ -19,3 +19,5 @@ Returning only after trains had proved the fade left dips of 6 to 10 s stuck in 
 
 **Which bug is worse.** That expected failure had passed, and its test was right. A tester then showed the new bug on real relays, so it is a regression, and it is open.
 Each time it does more harm than the old one, since it costs base packets where the old one refused starts. The fix stays because the old one took only a short dip on any bridged link, and lasted for good. The new one needs a slow link that also passes six frames at once. How many real radios do that was not measured.
+
+It has since been [fixed](a-shapers-burst-looked-like-the-end-of-a-fade.md).

@@ -37,10 +37,7 @@ def test_a_lone_stream_has_its_top_layer_30_s_after_a_fade(true_kbps):
     assert bridge.kbps == 4000
 
 
-HIDDEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a shaper's burst looks like the fade's end")
-
-
-@pytest.mark.parametrize("burst_bytes", [4500, pytest.param(30_000, marks=HIDDEN)])
+@pytest.mark.parametrize("burst_bytes", [4500, 30_000])
 def test_a_capacity_does_not_climb_for_a_stream_that_is_capped(burst_bytes):
     bridge = faded(1500, burst_bytes=burst_bytes)
     bridge.top_kbps = 1000
@@ -59,7 +56,18 @@ def test_loss_with_no_queue_does_not_preempt_a_lone_stream():
     assert all(bridge.run(1) == 0 and bridge.kbps for _ in range(200))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only video can show that such a fade goes on")
+@pytest.mark.parametrize("burst_bytes", [15_000, 30_000, 100_000])
+@pytest.mark.parametrize("true_kbps", [700, 1500])
+def test_a_fade_behind_a_shapers_burst_never_seems_over_until_it_is(true_kbps, burst_bytes):
+    bridge = faded(true_kbps, 40, burst_bytes=burst_bytes)
+    for _ in range(100):
+        bridge.run(1)
+        assert bridge.capacity_kbps < 1.2 * true_kbps
+    bridge.true_kbps = 20_000
+    bridge.run(30)
+    assert bridge.kbps == 4000
+
+
 def test_a_preempted_stream_is_not_tried_again_if_a_shapers_burst_hides_the_fade_from_trains():
     assert faded(400, 60, burst_bytes=30_000).run(150) == 0
 
@@ -90,6 +98,10 @@ def test_a_lightly_loaded_link_has_room_again_soon_after_a_dip(seconds, queue_by
     assert bridge.capacity_kbps > 10_000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it ended before a train had timed it")
 def test_a_lightly_loaded_link_has_room_again_after_a_dip_that_only_its_delay_has_shown():
     test_a_lightly_loaded_link_has_room_again_soon_after_a_dip(5, 40_000)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a burst outlasts two thorough trains")
+def test_a_fade_behind_a_burst_of_a_megabyte_never_seems_over_until_it_is():
+    test_a_fade_behind_a_shapers_burst_never_seems_over_until_it_is(1500, 1_000_000)

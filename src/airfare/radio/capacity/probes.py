@@ -54,12 +54,13 @@ class Prober:
         self._out[nonce] = now
         return CapacityProbe(nonce)
 
-    def padded(self, now: float, new_nonce: Callable[[], int], *, wants_a_train: bool) -> list[CapacityProbe]:
+    def padded(
+        self, now: float, new_nonce: Callable[[], int], *, wants_a_train: bool, is_thorough: bool
+    ) -> list[CapacityProbe]:
         """Returns those that should follow the small probe which has just been sent."""
         nonces = []
-        if self._fell_silent or (wants_a_train and now >= self._trains.due):
-            nonces = [new_nonce() for _ in range(TRAIN_LENGTH)]
-            self._trains.send(now, nonces)
+        if self._fell_silent or (wants_a_train and self._trains.is_due(now, is_thorough=is_thorough)):
+            nonces = self._trains.send(now, new_nonce, is_thorough=is_thorough)
             self._fell_silent = False
         elif self._witnesses.are_needed and len(self._witnesses.out) < GIVE_UP_S / PROBE_S:
             nonces = [new_nonce()]
