@@ -82,6 +82,27 @@ def test_a_full_disk_gives_an_error_until_there_is_room(tmp_path):
         home.wait_until_ready()
 
 
+def test_an_idle_relay_is_unhealthy_for_as_long_as_its_disk_is_full(tmp_path):
+    with chain(tmp_path) as (home, *_), ExitStack() as stack:
+        home.stop(signal.SIGTERM)
+        disk = home.folder / "disk"
+        if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2m", "tmpfs", disk]).returncode:
+            pytest.skip("it cannot mount a small disk")
+        stack.callback(subprocess.run, ["umount", "--lazy", disk], check=True)
+        home.start()
+        home.wait_until_ready()
+
+        def is_unhealthy_once_filled():
+            with suppress(OSError), (disk / "filler").open("ab", buffering=0) as filler:
+                while True:
+                    filler.write(bytes(4096))
+            return home.call("GET", "/healthz") == (503, "the disk refuses writes\n")
+
+        assert is_unhealthy_once_filled() or is_unhealthy_once_filled()  # A checkpoint can free some room, once.
+        (disk / "filler").unlink()
+        wait_for(lambda: home.call("GET", "/healthz")[0] == 200)
+
+
 @pytest.mark.parametrize("store", ["kept", "lost"])
 def test_a_relay_that_starts_on_a_full_disk_carries_streams_and_takes_changes_once_there_is_room(tmp_path, store):
     def fill_the_disk():
