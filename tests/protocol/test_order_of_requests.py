@@ -696,6 +696,24 @@ def test_a_start_that_has_waited_through_a_long_outage_is_not_refused_for_a_stop
     assert ask(simulation, "a", Start(NEWS, waited_s=700)).result is Result.OK
 
 
+@pytest.mark.parametrize("name", ["s", "other"])
+def test_a_start_that_nobody_stopped_is_not_called_cancelled_after_a_long_outage_and_can_be_sent_anew(name):
+    simulation, stream = admitted(), replace(NEWS, name=name)
+    assert ask(simulation, "a", Stop("s")).result is Result.OK
+    simulation.add(Crash(700, "a"), Restart(1400, "a"))
+    simulation.run_until(1405)
+    assert ask(simulation, "a", Start(stream, waited_s=700)).cause.why is Why.RESTARTED
+    wait(simulation, 3)
+    assert ask(simulation, "a", Start(stream)).result is Result.OK
+
+
+def test_a_late_start_is_called_cancelled_by_the_run_that_forgot_its_stop():
+    simulation = admitted()
+    assert ask(simulation, "a", Stop("s")).result is Result.OK
+    wait(simulation, 680)
+    assert ask(simulation, "a", Start(NEWS, waited_s=700)).cause.why is Why.CANCELLED
+
+
 def test_a_start_that_has_waited_for_long_is_not_refused_for_the_stop_of_another_name():
     simulation = admitted()
     assert ask(simulation, "a", Stop("s")).result is Result.OK

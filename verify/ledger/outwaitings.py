@@ -62,7 +62,7 @@ class Outwaiting(Story):
             world.spoil("h")
             world.repair()
         retry = Start(stream_of(start.name, start.value), waited_s=2 * REMEMBER_S)
-        world.expect(world.homes["h"].may_have_been_stopped(retry), True, "a late retry undoes a stop")
+        world.expect(world.homes["h"].why_too_late(retry) is not None, True, "a late retry undoes a stop")
 
 
 class Forgetting(Story):

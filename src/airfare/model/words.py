@@ -88,6 +88,8 @@ def cause_words(cause: Cause) -> str:
         return f"relay {cause.relay} {DEAD_ENDS[cause.dead_end]}"
     if cause.why is Why.UNREACHABLE and cause.relay and not cause.next_hop:
         return f"relay {cause.relay} has no route to the destination ({NO_ROUTE_ADVICE})"
+    if cause.why is Why.RESTARTED and not cause.relay:
+        return "it waited through a long outage of its home, which cannot tell whether it was stopped"
     words = f"{WHYS[cause.why]} at {hop_words(cause)}" if cause.relay else WHYS[cause.why]
     return f"{words}, in {group_words(cause.group)}" if cause.group else words
 
