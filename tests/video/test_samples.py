@@ -82,10 +82,14 @@ async def test_a_servers_segment_belongs_to_the_title_that_listed_it_whatever_it
     assert asked == [f"/films/{resumed}"]
 
 
-@pytest.mark.xfail(strict=True, reason="A ladder.json does not say which title it was measured for.")
+@pytest.mark.parametrize(("bandwidth", "base_kbps"), [("340000", 500), ("3140000", 4000)])
 @in_a_loop
-async def test_a_light_title_is_not_booked_with_the_measured_ladder_of_another_in_its_folder(tmp_path):
+async def test_a_title_is_not_booked_with_the_measured_ladder_of_another_in_its_folder(tmp_path, bandwidth, base_kbps):
     write_one_rendition(folder := tmp_path / "films", 1_540_000)
     (folder / "ladder.json").write_text("[[2000, 80]]")
-    (folder / "cartoon.mpd").write_text((folder / "manifest.mpd").read_text().replace("1540000", "340000"))
-    assert (await Catalogue(Folder(folder)).title("/cartoon.mpd", {})).ladder[0][0] == 500
+    (folder / "cartoon.mpd").write_text((folder / "manifest.mpd").read_text().replace("1540000", bandwidth))
+    catalogue = Catalogue(Folder(folder))
+    assert (await catalogue.title("/cartoon.mpd", {})).ladder[0][0] == base_kbps
+    (folder / "master.m3u8").write_text("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1600000\nmedia_0.m3u8\n")
+    for its_own in "/manifest.mpd", "/master.m3u8":
+        assert (await catalogue.title(its_own, {})).ladder == ((2000, 80),)

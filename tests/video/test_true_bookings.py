@@ -375,3 +375,18 @@ async def test_a_new_viewer_of_a_lone_channel_is_booked_at_its_present_bitrate(t
             write_lone_playlist(tmp_path / "live.m3u8", kbps)
             await fetch(player, f"/to/roof{kbps}/live.m3u8"), await player.head(f"/to/roof{kbps}/live.ts")
             assert last_base_kbps(home) == 1.25 * kbps
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It asks for the same URLs as a player that resumes.")
+@in_a_loop
+async def test_a_variant_that_is_opened_by_itself_after_its_channel_is_booked_at_its_own_rate(tmp_path):
+    for kbps in 400, 1600:
+        write_lone_playlist(tmp_path / f"{kbps}.m3u8", kbps)
+    variants = (f"#EXT-X-STREAM-INF:BANDWIDTH={kbps}000\n{kbps}.m3u8\n" for kbps in (400, 1600))
+    (tmp_path / "master.m3u8").write_text("#EXTM3U\n" + "".join(variants))
+    async with server_of(tmp_path) as url, origin(url, home := Home(), terms=TERMS) as player:
+        await fetch(player, "/master.m3u8"), await fetch(player, "/400.ts")
+        await player.post("/master.m3u8")
+        await until(lambda: not home.running())
+        await fetch(player, "/1600.m3u8"), await player.head("/1600.ts")
+        assert last_base_kbps(home) == 2000
