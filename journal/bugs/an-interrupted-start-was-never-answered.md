@@ -24,8 +24,11 @@ That removes the withdrawal of saved starts, hidden streams and unranked ones. T
 - The note that a stream has been told waits for a second. A tester's stream that was confirmed in that second did not resume on a full disk, in 2 runs of 2.
 - The extra datagrams make two tests fail. One of 200 runs at 40% loss stalls. And the start on a flapping ring takes 10.2 s, with 6 seeds of 11 against 2 without the patch: a relay that has doubted a steward joins it again only after its answer, 0.95 s later.
 
+**What the seven seeds share.** Each sender has neither a number nor an asker. Its row is `UNTOLD` and on the home's own disk, and the stewards have refused its path. Only the proof that it had no `ok` is missing.
+Its `waited_s` is no such proof: [that rule lost confirmed starts](an-ok-with-no-room-after-a-crash.md). So a longer time for repeats would mend none of them.
+
 **What to try next.** Rank every written row, but keep the withdrawal for a second number. Refuse a start at once when the home's own write of it fails, and send the note promptly.
 
-**Chaos seed 72003409 is another bug.** Its home's panel works, and it awaits no neighbour. The start stays `APPLYING` for 110 s beside a dead relay whose other neighbour cannot be reached. Why the stewards never decide it was not traced.
+**Chaos seed 72003409 is another bug.** Its home's panel works, and it awaits no neighbour. The start stays `APPLYING` for 110 s beside a dead relay whose other neighbour cannot be reached. It [waits for that relay's seats](a-start-waits-for-a-dead-relays-seats.md).
 
 **The tests.** The expected failures on an unnumbered repeat and on a lost rank in `tests/protocol/test_recovery.py`.
