@@ -27,6 +27,9 @@ That removes the withdrawal of saved starts, hidden streams and unranked ones. T
 **What the seven seeds share.** Each sender has neither a number nor an asker. Its row is `UNTOLD` and on the home's own disk, and the stewards have refused its path. Only the proof that it had no `ok` is missing.
 Its `waited_s` is no such proof: [that rule lost confirmed starts](an-ok-with-no-room-after-a-crash.md). So a longer time for repeats would mend none of them.
 
+**The simulator hides some cases.** Its unnumbered senders are refused through `was_missed`, which no request over HTTP reaches. With that rule off, seed 1041, the scenario `start-after-a-power-cut-among-short-streams-is-answered-in-time` and the test of a start that never reached its home's disk get no answer.
+The other 219 passing tests of `test_recovery.py` and `test_scenarios.py` still pass. The rule is still there: taking it out mends nothing, and using it over HTTP lost confirmed starts.
+
 **What to try next.** Rank every written row, but keep the withdrawal for a second number. Refuse a start at once when the home's own write of it fails, and send the note promptly.
 
 **Chaos seed 72003409 is another bug.** Its home's panel works, and it awaits no neighbour. The start stays `APPLYING` for 110 s beside a dead relay whose other neighbour cannot be reached. It [waits for that relay's seats](a-start-waits-for-a-dead-relays-seats.md).
