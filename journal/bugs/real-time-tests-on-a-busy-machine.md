@@ -46,3 +46,16 @@ In 20 more runs, at a load of 55 to 99 on 32 cores, none lost a packet, and in o
 
 **The valley** gave 3,350 for 4,000, which fits a pause of its senders at the window's end. It now takes the first window in which no sender was 80 ms late.
 Its four missing base packets did not recur. The faded link's full queue holds 1.2 s, and the test waited 1 s, so they may only have been late. It now waits until a later packet has arrived.
+
+## Repeats at `f937bb44`, on three cores
+
+| test | three at once, with no added noise | four or five system tests at once |
+| --- | --- | --- |
+| the seventeenth hop | 20 of 20 passed, with at least 18,913 kbps for 17,707. | 19 of 20 passed. One had 15,918, which is not traced. |
+| the ceiling, with streams | 20 of 20 passed. | 20 of 20 passed. |
+| the valley, with pauses of 300 ms | | 3 of 3 passed. |
+| a download over a slower link, likewise | | 3 of 3 passed, with at least 12,983 for 12,539. |
+| the flood with a claimed capacity, likewise | | 1 of 3 passed. None lost a base packet. |
+
+In the last column, the first two tests had the others beside them only for their earlier runs.
+One flood got 6,133 kbps for 6,270. In the other failure, the stream sent 107 base packets for 150, while its relay ran up to 0.53 s late. These failures are open.
