@@ -22,3 +22,5 @@ The tester's script had no stall at 345 ms, nor at 335 ms with 3% loss, in one r
 **What is left.** A route that is as slow by one hop alone, or by 16 hops of under 180 ms, does not get this help on its quicker hops.
 
 **Test.** `test_a_stream_runs_on_along_the_slowest_route_that_is_admitted` in `tests/protocol/test_pulses.py`.
+
+**Tried since.** [In one patch](../experiments/leases-for-both-directions.patch), the home asks a slow route's relays to hurry. On 16 lossy hops of 140 ms, four runs of nine still stalled within 4 s of the start, and a fifth began only after 26 s.

@@ -44,3 +44,19 @@ Hops of 90 to 150 ms, and all hops of long routes, are polled every 20 s. On fou
 
 **Still open.** A tester cut a hop one way behind queues of 1.5 s toward the home, and the stall came after 3.9 to 7.7 s, as before this fix. By reading, there are two causes. Half a round trip understates a queue that is all on one side.
 And a pulse shows only that the way upstream works, so a failure downstream still waits for the far relay's timeout, which grows with the delay. Dating each pulse from a time of the upstream relay's that it echoes would mend both, and was not tried.
+
+**An unfinished attempt** is [a patch](../experiments/leases-for-both-directions.patch) with three parts. A home tells a route's relays when its pulses arrive old, and they then beat faster both ways.
+On such a route, a relay that misses a heartbeat from upstream names itself as a laggard. And pulses that stay late are forgiven only as far as the answer to a poll proves them younger.
+
+| `active` after a cut in the stream's direction: the worst of five simulated runs at 3% loss | without | with the patch |
+| --- | --- | --- |
+| 2 hops of 600 ms | 5.8 s | 2.9 s |
+| 7 hops of 345 ms | 4.7 s | 3.6 s |
+| a queue toward the home grows to 1.5 s on the link that is cut | 6.1 s | 2.9 s |
+| it grows to 3.5 s | 13.4 s | stalled before the cut |
+| two queues of 1.5 s nearer the home, which stand from the start | 4.6 s | 4.3 s |
+
+It is not merged. It fails `test_a_lease_begins_again_on_a_route_that_has_become_slower_for_good`, in which no poll is answered, and three cases of `test_a_sender_does_not_stall_itself_in_the_past_for_a_suspicion_that_has_long_stood`, which stall 0.2 s too early.
+It has not run on real processes, and its cost in datagrams is not measured.
+
+**A related report.** A tester on real processes saw a cut behind long queues told as `preempted` before `stalled`. 680 simulated cuts on slow hops and behind queues, without the patch, never showed that.

@@ -67,3 +67,4 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 | `three-of-five.patch` | commits on three of five replicas | [a-power-cut-stalled-a-gateway](../bugs/a-power-cut-stalled-a-gateway.md) |
 | `every-written-start-is-admitted.patch` | a recovered home ranks every saved start | [an-interrupted-start-was-never-answered](../bugs/an-interrupted-start-was-never-answered.md) |
 | `every-restart-waits.patch` | a restarted home waits for every former neighbour | [ten-minutes-passed-for-evidence](../bugs/ten-minutes-passed-for-evidence.md) |
+| `leases-for-both-directions.patch` | a lease on a slow route needs both directions of each link | [a-stale-rate-on-slow-hops](../bugs/a-stale-rate-on-slow-hops.md) |

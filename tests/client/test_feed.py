@@ -259,6 +259,20 @@ def test_subscriptions_take_over_half_a_minute_only_if_a_quicker_pace_has_built_
     assert asyncio.run(story()).per_s == per_s
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-second-pause-and-a-very-slow-link.md")
+def test_the_slowest_pace_quickens_once_its_link_has_recovered():
+    async def story():
+        swamped = after_a_burst(Pace(10, 600), 600)
+        swamped._has_queue = True
+        swamped._choose_next_pace(went_quiet=True)
+        connection = after_a_burst(swamped.next_pace, 600)
+        for beat in range(100):
+            connection._fit_pace(Bulletin(alive=True, open_s=0.3 * beat), 0.3 * beat)
+        return len(connection._next_changes())
+
+    assert asyncio.run(story()) > 1
+
+
 def test_a_pace_may_quicken_again_once_the_connection_before_has_settled():
     async def story():
         connection = after_a_burst(Pace(20, 600), 600)

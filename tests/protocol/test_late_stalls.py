@@ -13,6 +13,7 @@ from airfare_lab.scenario import Control, Crash, Pause, Resume
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Hazards, OneWayLoss
 from tests.protocol.meshes import mesh, rates, start
+from tests.protocol.queues import add_queue
 from tests.protocol.test_breaks import (
     RELAYS,
     WORST_DELAYS,
@@ -66,6 +67,16 @@ def test_two_relays_on_a_slow_hop_do_not_go_on_telling_each_other_that_they_are_
 def test_a_very_slow_link_that_fails_only_in_the_streams_direction_stalls_it_within_3_s():
     hazards = Hazards(losses=(OneWayLoss("b", "c", 20, 99, 1),))
     assert last_active(Simulation(path(2, control=Control(600, 0), duration_s=35), hazards).finish()) <= 20 + 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-stale-rate-on-slow-hops.md")
+@pytest.mark.parametrize("cut", [["cd"], ["cd", "dc"]], ids=["one way", "both ways"])
+def test_a_cut_behind_queues_toward_the_home_stalls_the_stream_within_3_s(cut):
+    hazards = Hazards(losses=tuple(OneWayLoss(*ends, 40, 99, 1) for ends in cut))
+    simulation = Simulation(path(3, control=Control(5, 0), duration_s=50), hazards)
+    for ends in "ba", "cb":
+        add_queue(simulation, ends, lambda t: min(max(0.15 * (t - 10), 0), 1.5))
+    assert last_active(simulation.finish()) <= 40 + 3
 
 
 def seconds_after_a_crash(hops, victim, pauses):
