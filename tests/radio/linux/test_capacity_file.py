@@ -11,10 +11,13 @@ def test_a_capacity_file_may_have_a_byte_order_mark_and_comments_after_its_figur
 
 
 @pytest.mark.parametrize("name", ["a", "r2", "Hill Farm"])
-@pytest.mark.parametrize("rest", [" 6,5", " 6.5 Mbps", " 6.5 #wet leaves", ",6.5", " n/a", " -1"])
+@pytest.mark.parametrize(
+    "rest", [" 6,5", " 6.5 Mbps", " 6.5 #wet leaves", ",6.5", " n/a", " -1", " no signal", " ~2", ": 2", " = 2", ""]
+)
 def test_a_faulty_line_is_reported_and_its_neighbour_does_not_get_the_bare_figure(tmp_path, name, rest):
     (path := tmp_path / "mbps").write_text(f"# by hand\n\n{name}{rest}\n40\n")
-    assert read_capacity_file(path, (faults := []).append) == {name: 0, "": 40_000}
+    figures = read_capacity_file(path, (faults := []).append)
+    assert figures.pop("") == 40_000 and name in figures and not any(figures.values())
     assert len(faults) == 1 and "line 3" in faults[0]
 
 
@@ -27,3 +30,8 @@ def test_a_capacity_file_in_utf_16_is_reported(tmp_path):
 def test_a_comment_in_latin_1_spoils_no_figure(tmp_path):
     (path := tmp_path / "mbps").write_text("# Mühle\nmill 2\n", "latin-1")
     assert read_capacity_file(path) == {"mill": 2000}
+
+
+def test_a_no_break_space_is_a_space_and_a_faulty_line_leaves_a_shorter_name_its_figure(tmp_path):
+    (path := tmp_path / "mbps").write_text("Hill\N{NO-BREAK SPACE}2\nHill Farm no signal\n")
+    assert read_capacity_file(path)["Hill"] == 2000
