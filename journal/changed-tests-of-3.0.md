@@ -105,7 +105,7 @@ Another reviewer, a model that had written none of them, read each change to an 
 
 | change | why | now |
 | --- | --- | --- |
-| `test_bridged_fades.py` expects a capped stream's capacity to climb behind a shaper with a burst of 30 kB. | That case passed until `7299493a`, and it was right. The fix of a capacity that stuck after a dip broke it. Test and fix are both newer than `8b693ecc`. | A known issue. |
+| `test_bridged_fades.py` expects a capped stream's capacity to climb behind a shaper with a burst of 30 kB. | That case passed until `7299493a`, and it was right. The fix of a capacity that stuck after a dip broke it. Test and fix are both newer than `8b693ecc`. | [Fixed](bugs/a-shapers-burst-looked-like-the-end-of-a-fade.md). The case passes again, unchanged. |
 | The test of a change at the far end of very slow hops sets the lease to 10 s, and switches the refusal off. | It passes only on a product that is not shipped. With no patch, the same story passes on hops of 250 and 290 ms. | Mended. Hops of 250 to 300 ms run with no patch too. |
 | The expected failure of a cut and a stall on 16 slow hops lost its mark. | It passes because its record has no reply and no rate. | Deleted. The late cut has an expected failure on eight hops of 290 ms. |
 

@@ -152,3 +152,12 @@ def test_a_downloads_fence_stays_near_the_capacity_while_that_is_first_learned()
         path.run(TICK_S, 10_000, demand_kbps=20_000, is_tcp=False)
         fences.append(path.autorate.fence_kbps)
     assert min(fences) > 0.75 * 10_000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a delay that ends during a trial seems cured by it")
+def test_an_uploads_queue_that_drains_during_a_trial_leaves_the_downloads_their_speed():
+    path = Path()
+    path.run(5, 50_000, demand_kbps=20_000)
+    path.run(2.5, 50_000, demand_kbps=20_000, other_delay_s=0.2)
+    _, throughputs, _ = path.run(5, 50_000, demand_kbps=20_000)
+    assert mean(throughputs) > 0.75 * 20_000
