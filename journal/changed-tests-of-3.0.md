@@ -130,6 +130,8 @@ That move was justified for a silent sender, whose history is that of a confirme
 
 The flood's priority, the queue at the source of `why`'s flood, `test_breaks.py`, the gate's stops and ceilings, a sender's old address, early drops, a stopped relay's figure, the deepest fade, two old images and a seat, `test_spare_boxes.py`, the recorded releases, and the origin's samples and state folder.
 
+`test_against_the_programs.py` compares a listing only once [it has come twice in a row](bugs/nft-aborts-while-a-table-is-replaced.md). Each test of `test_proxies.py` has its own relays, since a repeat met the names of the run before.
+
 ## The checkers' excuses
 
 A relay that lacks news can always wait, refuse or stall. So a hazard now excuses only what that costs: `answer`, `refusal`, `stall`, `resume` and `optimum`.

@@ -16,8 +16,9 @@ START = {"to": "c", "ladder": LADDER}
 TOO_LARGE = START | {"ladder": [[900_000, 50]]}
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def home(tmp_path_factory):
+    """A relay remembers the names that it has run or refused, so each test has its own."""
     with chain(tmp_path_factory.mktemp("mesh")) as rooftops:
         yield rooftops[0]
         assert "Traceback" not in rooftops[0].log

@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
@@ -13,19 +14,26 @@ from airfare_lab.harness.processes import Process, running
 
 CLONE_NEWNET = 0x40000000
 OWN = Path("/proc/thread-self/ns/net")
+TORN_LISTING = "binop_adjust_one: Assertion"
 MOST_TORN_LISTINGS = 2
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
-def _output_of(words: Sequence[str], torn: int = 0) -> str:
-    """nft starts a listing again if the rules change under it, but can abort before it notices that they have."""
-    try:
-        return subprocess.check_output(words, text=True)
-    except subprocess.CalledProcessError as error:
-        if words[0] == "nft" and "list" in words and error.returncode == -signal.SIGABRT and torn < MOST_TORN_LISTINGS:
-            return _output_of(words, torn + 1)
-        raise
+def _output_of(words: Sequence[str]) -> str:
+    return nft_listing(words) if words[0] == "nft" and "list" in words else subprocess.check_output(words, text=True)
+
+
+def nft_listing(words: Sequence[str]) -> str:
+    """nft starts a listing again if the rules change under it, but can fail one assertion before it notices that."""
+    for _ in range(1 + MOST_TORN_LISTINGS):
+        done = subprocess.run(words, capture_output=True, text=True)
+        sys.stderr.write(done.stderr)
+        is_torn = done.returncode == -signal.SIGABRT and TORN_LISTING in done.stderr
+        if not is_torn:
+            break
+    done.check_returncode()
+    return done.stdout
 
 
 def what_is_missing(*programs: str) -> str | None:

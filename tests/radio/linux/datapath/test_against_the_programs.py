@@ -3,6 +3,7 @@
 import asyncio
 import re
 from ipaddress import ip_address
+from itertools import pairwise
 from random import Random
 
 import pytest
@@ -32,11 +33,20 @@ ELEMENTS = {
 }
 
 
+def settled_listing(host):
+    """The kernel resizes a set's hash table just after a change. A listing then repeats elements, and skips others."""
+    listings = (host.run("nft list ruleset") for _ in range(20))
+    for earlier, later in pairwise(listings):
+        if earlier == later:
+            return later
+    raise AssertionError("no two listings in a row were the same")
+
+
 @pytest.mark.parametrize("declaration", ELEMENTS)
 def test_elements_that_are_added_and_deleted_by_netlink_are_listed_as_those_of_nft(namespace, caplog, declaration):
     async def listed(table, elements):
         await table.apply(Ruleset({"c": Chain(["accept"])}, {"s": NamedSet(declaration, elements)}))
-        return sorted(re.split(r"\s*[,{}\n]\s*", here.run("nft list ruleset")))
+        return sorted(re.split(r"\s*[,{}\n]\s*", settled_listing(here)))
 
     async def story():
         empty = await listed(Table("inet t"), {})
