@@ -15,6 +15,7 @@ Roof,10.64.7.0/24 fd64:0:0:700::/56 10.65.0.1 fd65::1,0.1,,0.1
 Farm,10.64.8.0/24,1000,,
 """
 SENT, PACKET_BYTES = 2000, 1400
+MARKING = "table ip marks { chain c { type filter hook forward priority 0; meta mark set 7; }; }"
 
 
 def flood(roofs, host, *addresses, rounds=1):
@@ -86,11 +87,28 @@ def test_a_class_that_the_firewall_chooses_lifts_no_ceiling(roofs, hook, rule):
     roofs.namespace().feed("nft -f -", [roofs["a"].namespace.run("nft list ruleset")])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="telling a neighbour from the internet takes the mark")
-def test_a_firewall_mark_lifts_no_ceiling_on_the_gateways_own_lan(roofs):
+def marked_packets_that_reach_the_lan(roofs, subnet):
     roofs.wire("a", "b"), roofs.household("a", "10.64.7.0/24")
+    list_households(roofs["a"], FILE + "Shop,203.0.113.0/24,1000,,\n")
+    roofs["a"].namespace.feed("nft -f -", [MARKING])
+    passed, _ = flood(roofs, roofs.household("a", subnet)[0], "10.64.7.2")
+    roofs.namespace().feed("nft -f -", [roofs["a"].namespace.run("nft list ruleset")])
+    return passed
+
+
+def test_a_firewall_mark_lifts_no_ceiling_on_the_gateways_own_lan(roofs):
+    assert 300 < marked_packets_that_reach_the_lan(roofs, "198.51.100.0/24") < SENT / 2
+
+
+@pytest.mark.parametrize("subnet", ["10.64.9.0/24", "203.0.113.0/24"])
+def test_a_firewall_mark_puts_no_ceiling_between_two_lans(roofs, subnet):
+    assert marked_packets_that_reach_the_lan(roofs, subnet) > 0.9 * SENT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a household's bucket is named by the mark")
+def test_marked_packets_to_two_prefixes_share_one_ceiling(roofs):
+    roofs.wire("a", "b"), roofs.route("ab", "10.64.7.0/24"), roofs.route("ab", "10.65.0.1")
     list_households(roofs["a"], FILE)
-    own = "table ip marks { chain c { type filter hook forward priority 0; meta mark set 7; }; }"
-    roofs["a"].namespace.feed("nft -f -", [own])
-    passed, _ = flood(roofs, roofs.household("a", "198.51.100.0/24")[0], "10.64.7.2")
-    assert 300 < passed < SENT / 2
+    roofs["a"].namespace.feed("nft -f -", [MARKING])
+    passed, _ = flood(roofs, roofs.household("a", "198.51.100.0/24")[0], "10.64.7.2", "10.65.0.1")
+    assert passed < most_packets(100, 15)

@@ -34,6 +34,7 @@ class Ceilings:
         self._steps: dict[int, Chain] = {}
         self._verdicts: dict[tuple[str, int, int], Tracked[str, str]] = {}  # like `_marks`, for packets that have one
         self._by_prefix: dict[str, Chain] = {}  # the chains that those lead to
+        self._exempt: dict[tuple[str, int, int], Tracked[str, str]] = {}  # the same prefixes, as senders to a LAN
 
     def put(self, household: ListedHousehold, number: int) -> None:
         self.remove(household)
@@ -55,13 +56,15 @@ class Ceilings:
             key = f"jhash {masked(side, version, length)} mod {2**32 - 1} seed {2 * step + SIDES.index(side) + 1}"
             self._by_prefix[chain] = Chain([f"update @prefix_buckets {{ {key} {_is_over(step)} }} drop"])
         self._verdicts.setdefault((side, version, length), Tracked())[first_address(prefix)] = f"jump {chain}"
+        self._exempt.setdefault((side, version, length), Tracked())[first_address(prefix)] = "accept"
 
     def remove(self, household: ListedHousehold) -> None:
         for prefix in household.prefixes:
             for side in SIDES:
                 if marks := self._marks.get((side, *shape_of(prefix))):
                     marks.pop(first_address(prefix), None)
-                    self._verdicts[side, *shape_of(prefix)].pop(first_address(prefix), None)
+                    for verdicts in self._verdicts, self._exempt:
+                        verdicts[side, *shape_of(prefix)].pop(first_address(prefix), None)
 
     def rules(self) -> Ruleset:
         """They go in the lease's table. On this router's own LANs, only what comes from the internet counts."""
@@ -80,6 +83,10 @@ class Ceilings:
         for (side, version, length), jumps in sorted(self._verdicts.items()):
             sets[name := f"marked_{side}{version}_{length}"] = NamedSet(f"type ipv{version}_addr : verdict;", jumps)
             marked[side].append(f"{masked(side, version, length)} vmap @{name}")
+        marked_from_a_household = []
+        for (side, version, length), senders in sorted(self._exempt.items()):
+            sets[name := f"exempt_{side}{version}_{length}"] = NamedSet(f"type ipv{version}_addr : verdict;", senders)
+            marked_from_a_household.append(f"{masked('saddr', version, length)} vmap @{name}")
         classes = HOUSEHOLDS, range(FRESH_LANES.start, PLANS.stop)
         summing = [
             f"meta nfproto != @{lease.SET} accept",
@@ -88,12 +95,19 @@ class Ceilings:
             *(f"meta priority {class_span(each)} goto both_ceilings" for each in classes),
             f"meta priority {ticket_span(OPERATORS_CLASSES)} {NOT_OUR_CLASS} goto both_ceilings",
         ]
-        exempt = ["meta mark != 0", f"iifname {MESH}", FROM_HERE]
+        exempt = [f"iifname {MESH}", FROM_HERE]
         exempt += [f"{header} saddr {braced(prefixes)}" for header, prefixes in PRIVATE.items()]
         chains = {
             "summing": Chain(summing, f"postrouting priority {HOOK_PRIORITY + 5}"),
-            "to_a_lan": Chain([*(f"{each} accept" for each in exempt), "goto from_the_internet"]),
+            "to_a_lan": Chain(
+                [
+                    *(f"{each} accept" for each in exempt),
+                    "meta mark != 0 goto marked_to_a_lan",
+                    "goto from_the_internet",
+                ]
+            ),
             "from_the_internet": Chain(from_a_household + lookups["daddr"]),
+            "marked_to_a_lan": Chain(marked_from_a_household + marked["daddr"]),
             "both_ceilings": Chain(["meta mark != 0 goto marked", *lookups["saddr"], *lookups["daddr"]]),
             "marked": Chain(marked["saddr"] + marked["daddr"]),
             "by_ceiling": Chain([f"meta mark & {2**32 - 2**_STEP_AT:#x} vmap @ceilings", "goto unmarking"]),
