@@ -154,3 +154,7 @@ In 7100608 an interrupted start with no number and no room was never answered, w
 
 A second reader found the stricter checkers of `0df3dd2c` no looser anywhere, but a test in `test_breaks.py` had lost its check for malformed datagrams. That is restored.
 The new expected failure of a stream that routing moves onto a full channel passed in 5 runs of 18, with 7 to 586 packets lost in the others. Its home is now paused for 0.6 s at the move, so that it fails each time.
+
+## The soak's connections and faulty capacity lines
+
+`tests/soak/run.py` connects again when an outage leaves no route, and counts those seconds as silence. `test_capacity_file.py` lets a faulty line make several names unknown, and has five more cases. A reviewer who wrote neither found both slightly looser, and accepted them.

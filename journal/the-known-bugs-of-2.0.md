@@ -11,7 +11,7 @@ A fixed script exited with 0 after its fix, in one run. All but those of `stress
 | `record/unhealthy_after_a_long_outage` | fixed |
 | `clients`: all 13 | fixed, but not `dead_sender_behind_nginx` for server-sent events |
 | `stewards`: all 8; `core`: both | fixed. `fade_counted_twice` passed already |
-| `stress`: `tiny_layer_crashes_steward`, `many_subscriptions` | fixed. The two sweeps were not run |
+| `stress`: `tiny_layer_crashes_steward`, `many_subscriptions` | fixed. The two sweeps pass with a client that follows a 307 |
 | `routers`: `resting_player`, `upload_to_a_neighbour`, `not_forwarding` | fixed |
 | `routers`: `own_classes`, `unlisted_neighbour` | fixed, but not for a mark with a class, or a busy neighbour |
 | `gate`: all 11 | fixed. `stopped_relay_quarters_a_bystander` failed 1 run of 6, on overloaded cores, which is not traced |
@@ -81,6 +81,22 @@ And again at `bd4a760f`, with no promise broken.
 | syncs a minute at the busiest | 134, 128, 111 | 174, 158, 139 |
 | switches of layer for each stream-minute | 1.84, 1.85, 1.93 | 1.86, 1.93, 1.97 |
 | longest overload, s | 1.50, 1.70, 1.60 | 1.75, 1.45, 1.55 |
+
+## Long checks at `f937bb44`
+
+These ran once each on real processes, alternately with `987dcbae`, on 32 AMD EPYC cores.
+
+| scenario | `987dcbae` | `f937bb44` |
+| --- | --- | --- |
+| 1,000 relays, seed 90411 | picture 0.960, no promise broken | 0.958, no promise broken |
+| the evening with faults, seed 46 | 0.971, two starts unanswered after 10 s | 0.972, the same two |
+| the evening with faults, seed 90413 | 0.968, one stall on a whole route | 0.970, no promise broken |
+| the slowest 1% of recoveries in those two, s | 8.15, 7.96 | 5.85, 5.43 |
+
+The two late starts come during a partition of 16 s. In the simulator they run within 3 s of its end, which fits the known wait for a rival that cannot be reached.
+
+`make players` passes 58 of 66 cases, and so still exits with an error. Seven fail as they do from nginx: Shaka in the outage and live hls.js in the blackout, at each round trip, and live GStreamer in one blackout. Live VLC freezes for 2.5 s in the fade at 0.6 s, which looks like the known cut to the base layer.
+`make upgrade-test` and `make deb-test` for amd64 pass. `make verify` fails 1 of 69 checks (`Outwaiting`, seed 935), which was put down to the model.
 
 ## Tests that failed on the way
 

@@ -52,6 +52,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A fade to under a twentieth preempted nobody](a-fade-under-a-twentieth-preempted-nobody.md)
 - [One false report disabled a home for good](a-false-incarnation.md)
 - [A faulty line in a capacity file was ignored in silence](a-faulty-capacity-line-was-ignored.md)
+- [A neighbour with a faulty line in a capacity file got the bare figure](a-faulty-line-got-the-bare-figure.md)
 - [A fence held a stopped relay's router to the speed of other links](a-fence-slowed-a-stopped-relays-router.md)
 - [A plain file waits for 15 s after a film of a low rate](a-file-waits-after-a-low-film.md)
 - [A film in two codecs stayed at its lowest rendition](a-film-in-two-codecs-stayed-at-its-lowest.md)
@@ -194,6 +195,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A restarted origin forgot an operator's cap or stop](a-restarted-origin-forgot-caps-and-stops.md)
 - [The library disowned an acknowledged start](a-restarted-program-disowns-its-start.md)
 - [A player was cut off for 9 s after each rest](a-resting-player-was-cut-off.md)
+- [A resting relay slept through a neighbour's first bid](a-resting-relay-slept-through-a-bid.md)
 - [A backup that was copied over the store passed for the original](a-restore-by-cp-passed-for-the-original.md)
 - [A start that was brought back undid its own stop or cap](a-restored-start-undoes-a-stop.md)
 - [A resumed download was spliced when the origin took it for another title's](a-resume-is-spliced-across-titles.md)
@@ -202,6 +204,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A preempted stream resumes into the air of a silent rival](a-resumption-beside-a-silent-rival.md)
 - [A retried start undid a stop that only an absent disk had](a-retry-after-abandonment.md)
 - [A retry that two old disks had admitted ran for good](a-retry-ran-for-good.md)
+- [A returning relay slows its downloads](a-returning-relay-slows-its-downloads.md)
 - [A returning sender stopped another program's stream](a-returning-sender-stopped-a-namesake.md)
 - [One asker's stop came back with a replica, and ended another asker's stream](a-returning-stop-of-another-asker.md)
 - [A stream that came back preempted a bystander that fitted](a-returning-stream-preempted-a-bystander.md)
@@ -236,6 +239,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A sender hung or fell silent in states that nobody had planned](a-senders-unplanned-states.md)
 - [The origin dropped a server's request for a password](a-servers-challenge-was-dropped.md)
 - [A server's segment was paced as another title's](a-servers-segment-went-to-the-wrong-title.md)
+- [A shaper's burst looked like the end of a fade](a-shapers-burst-looked-like-the-end-of-a-fade.md)
 - [A fade behind a radio with a short queue was never learned](a-short-queue-hides-a-fade.md)
 - [A key whose URL is signed anew in each playlist got 404](a-signed-key-was-not-found.md)
 - [A film broke off when its manifest's signed URL expired](a-signed-manifest-expired.md)
@@ -259,6 +263,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A start that a power cut interrupted was late](a-start-in-a-power-cut-is-late.md)
 - [A spare box's copy stopped a stream that had begun under release 1.0.0](a-start-of-1-0-0-has-no-date.md)
 - [A start waited without end beside an idle relay that only others heard](a-start-waited-beside-an-idle-unheard-relay.md)
+- [A start waits for the seats of streams from beyond a dead relay](a-start-waits-for-a-dead-relays-seats.md)
 - [A start waited for ever beside a dead relay](a-start-waits-for-ever.md)
 - [A start was refused although its next hop still sent beacons](a-start-was-refused-although-beacons-came.md)
 - [A start was refused for a guess at an unheard rival's load](a-start-was-refused-on-a-guess.md)
@@ -292,6 +297,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A tiny ladder ended one steward after another](a-tiny-ladder-ended-one-steward-after-another.md)
 - [A tiny reading after a huge one ended a steward](a-tiny-reading-ended-a-steward.md)
 - [A title froze where its sound or its picture ended](a-title-froze-where-one-track-ended.md)
+- [A title got the measured ladder of another in its folder](a-title-got-its-neighbours-measured-ladder.md)
 - [A title that stated only its sound's bitrate could not play](a-title-that-stated-only-its-sound.md)
 - [A link that carried only unicasts was given up after 40 s](a-twin-link-without-multicasts.md)
 - [A home issued a version below one that its sender had seen](a-version-below-the-senders.md)
@@ -318,6 +324,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [An H.264 ladder lost to a codec in which the origin cannot choose](an-h264-ladder-lost-to-another-codec.md)
 - [An H.264 ladder was dropped if a dearer HEVC set came first](an-h264-ladder-was-dropped.md)
 - [An idle home did not notice its pause](an-idle-home-missed-its-pause.md)
+- [An idle relay on a full disk reported that it was healthy](an-idle-relay-missed-its-full-disk.md)
 - [Two old disks that had missed a restart lost a stop, or undid a new cap](an-incarnation-used-twice.md)
 - [An interrupted start gets 503 for ever, and a confirmed one can lose its rank](an-interrupted-start-was-never-answered.md)
 - [One invalid name stalled all the streams of a client](an-invalid-name-stalled-a-client.md)
@@ -419,6 +426,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [Many films wait long at a later relay](many-films-wait-at-a-later-relay.md)
 - [A film with many subtitles lost most of them](many-subtitles-were-left-out.md)
 - [Thousands of waiting caps are answered late](many-waiting-caps.md)
+- [Marked packets had no ceiling on the gateway's own LAN](marked-packets-had-no-ceiling-on-a-lan.md)
 - [Some files with a byte order mark, or in UTF-16, were refused with no cause](marks-and-utf-16-gave-no-cause.md)
 - [Marks are lost for some seconds when a bridged radio's address changes](marks-are-lost-when-a-radio-is-replaced.md)
 - [Missing rules were neither reported nor made again](missing-rules.md)
@@ -535,11 +543,13 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [The packager took the first sound track, and not the default](the-packager-took-the-first-sound.md)
 - [The packager took the wrong track](the-packager-took-the-wrong-track.md)
 - [The picture was late after a long still](the-picture-was-late-after-a-still.md)
+- [The soak ended when a download began in an outage](the-soak-ended-when-a-download-began-in-an-outage.md)
 - [The watch page and the demo misled their viewers](the-watch-page-misled.md)
 - [Some players got the wrong language](the-wrong-language.md)
 - [A moving stream is thinned to nothing, and never told](thinned-while-moving.md)
 - [Three kinds of HLS title played from their server, and not through the origin](three-hls-titles-gave-no-picture.md)
 - [Three chaos runs were late](three-late-chaos-runs.md)
+- [Three more dead streams that stay active](three-more-dead-streams-that-stay-active.md)
 - [Three kinds of recording were packed out of step](three-recordings-that-are-packed-out-of-step.md)
 - [A film was booked as another title of its folder](titles-in-one-folder-were-confused.md)
 - [The files that take tokens could be read by all](token-files-readable.md)
