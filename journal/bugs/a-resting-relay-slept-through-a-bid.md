@@ -2,8 +2,10 @@
 
 **Found by** a full run of the tests. The first stream on a channel full of downloads lost 119 base packets in its first 0.16 s. That recurred in 2 of 30 quiet runs, and 1 of 30 noisy ones lost 13.
 
-**Cause.** A start waits 1 s for the fences around it. In a trace of about 70 starts, the resting neighbour raised its fence after 0.12 to 1.19 s, at its next regular look. A beacon woke it only if the time of the beacon's news equalled the time at which it was read, but a beacon is dated by its arrival.
+**Cause.** A start waits 1 s for the fences around it. In a trace of about 70 starts, the resting neighbour raised its fence after 0.12 to 1.19 s, at its next regular look. Why the beacon does not wake it is not confirmed. `needs_ticks` may read the neighbours of the last survey.
 
-**Fix.** A beacon wakes the relay if it has changed the time of the latest news.
+**Still open.**
+
+**Tried and undone.** Waking on any change in the time of the latest news left the delays at 0.13 to 1.05 s.
 
 **Test.** `test_the_first_stream_on_a_channel_that_downloads_have_filled_loses_no_base_packet`, which is unchanged. It shows the bug only in some runs.
