@@ -1,7 +1,7 @@
 # A host's name is its relay's name. Each interface takes the settings of a `[[radio.interfaces]]` table.
 relays:
   vars:
-    airfare_version: 3.0.0
+    airfare_version: 4.0.0
     airfare_observe_only: false
   hosts:
     ridge:

@@ -1,3 +1,3 @@
 """Fair video rates on a community wireless mesh, from prices and with no controller."""
 
-__version__ = "3.0.0"
+__version__ = "4.0.0"

@@ -18,7 +18,7 @@ OLD_TAGS = {0xCA234C55: "a", 0xFD9D3F51: "b", 0xA5047EC9: "c", 0xDF1FEB3B: "d", 
 FINE = {"fine": tuple((kbps, 40.0 + kbps / 100) for kbps in range(400, 4000, 400))}
 
 
-@pytest.fixture(params=["1.0.0", "1.1.0", "2.0.0", "2.0.0-stewards", "3.0.0-preview"])
+@pytest.fixture(params=["1.0.0", "1.1.0", "2.0.0", "2.0.0-stewards", "3.0.0-preview", "3.0.0"])
 def old_datagram(request):
     """One with which a relay of that release introduced itself."""
     samples = map(json.loads, (GOLDEN / request.param / "datagrams.jsonl").read_text().splitlines())
@@ -66,7 +66,7 @@ def test_an_old_relay_can_tell_who_sent_our_introduction_and_that_it_is_a_member
     simulation = Simulation(mesh([link((name, "z"))], duration_s=1))
     simulation.watch(lambda host, output: host.name == name and isinstance(output, Send) and sent.append(output))
     simulation.finish()
-    for datagram, wire_format in (old_datagram, format_of(old_datagram)), (sent[0].datagram, 6):
+    for datagram, wire_format in (old_datagram, format_of(old_datagram)), (sent[0].datagram, 7):
         first, tag, _, epoch, oldest, newest = INTRODUCTION.unpack_from(datagram)
         assert (first >> 2, first & 2, OLD_TAGS[tag], oldest, newest) == (wire_format, 2, name, *[wire_format] * 2)
         assert Keyring(KEYS).is_signed(datagram, epoch)
