@@ -732,6 +732,28 @@ def test_a_restarted_relay_changes_its_streams_classes_in_place_and_repeats_no_o
     bench.run(story)
 
 
+def test_a_restarted_relay_with_hundreds_of_streams_deletes_no_class_while_they_resume(bench, monkeypatch):
+    """The kernel walks through all of an interface's classes to delete or add one."""
+
+    def films(kbps):
+        return [matched(f"film {n}", kbps, protocol="tcp", destination_port=PORT + n) for n in range(300)]
+
+    async def story(enforcer):
+        sent.clear()
+        enforcer.resume([])
+        await applied(enforcer)
+        for film in films(1000):
+            enforcer.grant(film.stream, film.grant)
+        await applied(enforcer)
+        assert faults.DELETE_CLASS not in {each.kind for each in sent}
+        listing = bench.here.run("tc class show dev mesh0")
+        assert (listing.count("rate 1060Kbit"), listing.count("rate 530Kbit")) == (300, 0)
+
+    crash_with(bench, *films(500))
+    faults.before_each_batch(monkeypatch, (sent := []).extend)
+    bench.run(story)
+
+
 def test_a_restarted_relay_never_shapes_one_stream_to_the_grant_of_another(bench, monkeypatch, tmp_path):
     """It numbers their classes afresh, and `nft` is slow to replace the rules that have the old numbers."""
 

@@ -64,6 +64,7 @@ class Queue:
         self._counts: dict[int, Counts] = {}
         self._refused: set[int] = set()  # classes that are tried again after each check
         self._overdue: set[int] = set()  # classes to write at the next `apply`, even if they have not changed
+        self.left_over: dict[int, int] = {}  # the parent of each class that it has adopted and that the tree lacks
         self._unchecked: list[int] = []  # classes that await their turn
         self._complaint = ""
         self._control_bytes = 0  # as of the last check
@@ -96,6 +97,11 @@ class Queue:
                 if await self._adopt(device):
                     return
         await self.apply()
+
+    def keep(self, numbers: Iterable[int]) -> None:
+        """Spares these left-over classes and their parents, which the next `apply` would delete."""
+        kept = self.left_over.keys() & numbers
+        self._overdue -= kept | {self.left_over[number] for number in kept}
 
     async def apply(self) -> None:
         """A class that the kernel refuses is left out, so that it cannot take the others down with it."""
@@ -194,6 +200,7 @@ class Queue:
                 return False
             await self._detour.divert()
         self._held, self._overdue = held, left_over
+        self.left_over = {number: parents[number] for number in left_over}
         self._is_detoured, self._needs_building = device != self.interface, False
         return True
 
