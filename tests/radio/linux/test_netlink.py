@@ -1,4 +1,5 @@
 import contextlib
+import os
 import socket
 import struct
 from unittest.mock import Mock
@@ -32,6 +33,16 @@ def test_a_refusal_is_reported_after_earlier_answers_have_overflowed_the_socket(
         with pytest.raises(OSError, match="No buffer space"):
             netlink.together([missing_interface] * 1000)
         assert isinstance(netlink.together([missing_interface])[0], OSError)
+
+
+@pytest.mark.parametrize(("machine", "option"), [("mips", 31), ("mips64", 31), ("armv7l", 32), ("x86_64", 32)])
+def test_a_large_batch_enlarges_the_send_buffer_by_the_option_of_its_processor(monkeypatch, machine, option):
+    monkeypatch.setattr(socket, "socket", lambda *_: out)
+    monkeypatch.setattr(os, "uname", lambda: Mock(machine=machine))
+    monkeypatch.setattr(os, "read", Mock(side_effect=BlockingIOError))
+    out = Mock()
+    Netlink(ROUTE).together([Request(GET_LINK, 0, bytes(400_000))])
+    out.setsockopt.assert_called_once_with(socket.SOL_SOCKET, option, 400_016)
 
 
 def test_a_list_that_never_stops_changing_is_an_error_and_not_a_short_list(monkeypatch):

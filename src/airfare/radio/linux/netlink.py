@@ -21,7 +21,6 @@ _ERROR, _DONE = 2, 3
 _REQUEST, _ACKNOWLEDGE, _DUMP = 0x1, 0x4, 0x300
 _DUMP_INTERRUPTED = 0x10  # what was being listed changed meanwhile, so the list may lack entries
 _SOL_NETLINK, _STRICT = 270, 12
-_FORCE_SEND_BUFFER = 32  # SO_SNDBUFFORCE
 _USUAL_BUFFER_BYTES = 100_000
 _REQUESTS_AT_ONCE = 32  # Their answers must fit in the receive buffer together.
 _PATIENCE_S = 2.0
@@ -76,7 +75,7 @@ class Netlink:
             for sequence, (kind, flags, body) in enumerate(requests, first)
         )
         if len(batch) > _USUAL_BUFFER_BYTES:
-            self._socket.setsockopt(socket.SOL_SOCKET, _FORCE_SEND_BUFFER, len(batch))
+            self._socket.setsockopt(socket.SOL_SOCKET, _force_send_buffer(), len(batch))
         self._socket.send(batch)
         answers: list[bytes | OSError | None] = [None] * len(requests)
         try:
@@ -154,6 +153,11 @@ def attributes(data: bytes) -> Attributes:
 def number(found: Attributes, kind: int) -> int:
     """An unsigned attribute of any width; 0 if it is missing."""
     return int.from_bytes(found.get(kind, b""), sys.byteorder)
+
+
+def _force_send_buffer() -> int:
+    """SO_SNDBUFFORCE, which Python does not name. It is the one option of ours whose number differs among routers."""
+    return 31 if os.uname().machine.startswith("mips") else 32
 
 
 def _refusal(body: bytes) -> OSError | None:

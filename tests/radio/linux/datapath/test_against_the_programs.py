@@ -1,9 +1,11 @@
 """What netlink writes is what `tc` and `nft` would have written, as they list it."""
 
 import asyncio
+import contextlib
 import re
+import socket
 from ipaddress import ip_address
-from itertools import pairwise
+from itertools import groupby, pairwise
 from random import Random
 
 import pytest
@@ -12,10 +14,10 @@ from airfare.radio.linux import bpf
 from airfare.radio.linux.datapath.channel import Channel
 from airfare.radio.linux.datapath.htb import TOP, ByteFifo, Fifo, HtbClass
 from airfare.radio.linux.datapath.queue import Landmarks, Queue
-from airfare.radio.linux.datapath.ruleset import Chain, NamedSet, Ruleset
+from airfare.radio.linux.datapath.ruleset import ELEMENTS_PER_TRANSACTION, Chain, NamedSet, Ruleset
 from airfare.radio.linux.datapath.table import Table
 from airfare.radio.linux.datapath.tracked import Tracked
-from airfare.radio.linux.netlink import ROUTE
+from airfare.radio.linux.netlink import NETFILTER, ROUTE, messages
 from tests.radio.linux.roofs import udp_socket
 
 pytestmark = pytest.mark.realtime
@@ -55,6 +57,38 @@ def test_elements_that_are_added_and_deleted_by_netlink_are_listed_as_those_of_n
         assert full != empty and not caplog.text
 
     with (here := namespace()).entered():
+        asyncio.run(story())
+
+
+def test_a_large_change_is_made_in_small_transactions_and_no_key_is_ever_without_a_value(namespace, caplog):
+    """The kernel announces each element of a transaction, and then its end."""
+    new_element, deleted_element, end = (10 << 8 | each for each in (12, 14, 15))
+
+    def transactions():
+        kinds = []
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                kinds += [kind for kind, *_ in messages(news.recv(65536))]
+        found = (list(each) for is_end, each in groupby(kinds, lambda kind: kind == end) if not is_end)
+        return [(each.count(deleted_element), each.count(new_element)) for each in found]
+
+    async def apply(table, chain):
+        elements = {str(ip_address("10.0.0.0") + each): chain for each in range(2000)}
+        await table.apply(Ruleset({"c": Chain(["accept"])}, {"s": NamedSet("type ipv4_addr : verdict;", elements)}))
+        return transactions()
+
+    async def story():
+        loading, changing = await apply(table := Table("inet t"), "jump c"), await apply(table, "drop")
+        assert max(map(sum, loading + changing)) == ELEMENTS_PER_TRANSACTION
+        assert sum(added for _, added in loading) == sum(added for _, added in changing) == 2000
+        assert all(deleted == added for deleted, added in changing) and not caplog.text
+
+    with (
+        namespace().entered(),
+        socket.socket(socket.AF_NETLINK, socket.SOCK_RAW | socket.SOCK_NONBLOCK, NETFILTER) as news,
+    ):
+        news.setsockopt(socket.SOL_SOCKET, 33, 2**24)  # SO_RCVBUFFORCE
+        news.bind((0, 1 << 6))
         asyncio.run(story())
 
 

@@ -7,7 +7,7 @@ them. So whatever changes belongs in a named set, and a chain that can change mu
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from ipaddress import collapse_addresses
-from typing import Self
+from typing import Self, TypeAlias
 
 from msgspec import Struct, field
 
@@ -16,6 +16,9 @@ from airfare.radio.linux.kernel import Network
 
 MESH = "@mesh"
 """The set of the mesh interfaces' names, in a table that was begun by `Ruleset.for_mesh`."""
+
+ELEMENTS_PER_TRANSACTION = 512
+"""While any program listens for changes of rules, the kernel holds a page for each element until it has committed."""
 
 
 class Chain(Struct, frozen=True):
@@ -75,6 +78,41 @@ class SetChange(Struct):
 
     stale: dict[str, bytes] = field(default_factory=dict)
     fresh: dict[str, bytes] = field(default_factory=dict)
+
+
+Changes: TypeAlias = dict[str, SetChange]  # by set
+
+
+def in_transactions(changes: Changes, *, deletes_at_once: bool = False) -> list[Changes]:
+    """Splits a change that would exhaust a small router's memory. There is always a first part, which may be empty.
+
+    Deletions come first, since a new prefix may overlap an old one, and a key's new value comes with the deletion of
+    its old one. Small sets come before large ones, so that the first part has those that many rules depend on.
+    """
+    parts: list[Changes] = [{name: SetChange() for name in changes}]
+    room = ELEMENTS_PER_TRANSACTION
+
+    def part_for(name: str, elements: int) -> SetChange:
+        nonlocal room
+        if room < elements:
+            parts.append({})
+            room = ELEMENTS_PER_TRANSACTION
+        room -= elements
+        return parts[-1].setdefault(name, SetChange())
+
+    small_first = sorted(changes.items(), key=lambda each: len(each[1].fresh))
+    additions = {name: {text.partition(" : ")[0]: text for text in change.fresh} for name, change in small_first}
+    for name, change in small_first:
+        for key, encoded in change.stale.items():
+            text = additions[name].pop(key, None)
+            part = part_for(name, 0 if deletes_at_once else 2 if text else 1)
+            part.stale[key] = encoded
+            if text:
+                part.fresh[text] = change.fresh[text]
+    for name, change in small_first:
+        for text in additions[name].values():
+            part_for(name, 1).fresh[text] = change.fresh[text]
+    return parts
 
 
 def script(table: str, old: Ruleset | None, new: Ruleset, changes: Mapping[str, SetChange]) -> Iterator[str]:

@@ -6,14 +6,14 @@ sets' elements, readings and checks.
 
 import contextlib
 import logging
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from functools import partial
 
 from airfare.radio.linux.datapath.channel import Channel
 from airfare.radio.linux.datapath.elements import Element, encoder_for
 from airfare.radio.linux.datapath.nftables import TableRequests, commit
 from airfare.radio.linux.datapath.programs import ProgramError, run, succeeds
-from airfare.radio.linux.datapath.ruleset import NamedSet, Ruleset, SetChange, script
+from airfare.radio.linux.datapath.ruleset import NamedSet, Ruleset, SetChange, in_transactions, script
 from airfare.radio.linux.datapath.tracked import Tracked
 from airfare.radio.linux.netlink import NETFILTER, Request
 
@@ -108,7 +108,7 @@ class Table:
         try:
             self._sets = {}
             await self._change(None, wanted)
-        except ProgramError as error:
+        except (OSError, ProgramError) as error:
             if str(error) != self.complaint:
                 log.error("grants are not enforced without the table %s: %s", self._name, error)
             self._loaded, self.complaint = None, str(error)
@@ -181,21 +181,26 @@ class Table:
         self._sets = {name: self._sets.get(name) or HeldSet() for name in wanted.sets}
         changes = {name: self._sets[name].follow(each) for name, each in wanted.sets.items()}
         if loaded and loaded.has_rules_of(wanted):
+            parts = in_transactions(changes)
+        else:  # A chain can go only with the last element that leads to it.
+            first, *parts = in_transactions(changes, deletes_at_once=True)
+            await self._load(script(self._name, loaded, wanted, first))
+        for part in parts:
             requests: list[Request] = []
-            for name, change in changes.items():
-                if change.stale or change.fresh:
-                    requests += self._requests.delete(name, list(change.stale.values()))
-                    requests += self._requests.add(name, list(change.fresh.values()))
+            for name, change in part.items():
+                requests += self._requests.delete(name, list(change.stale.values()))
+                requests += self._requests.add(name, list(change.fresh.values()))
             await self._commit(requests)
-        else:
-            self._loads += 1
-            try:
-                await run("nft -f -", script(self._name, loaded, wanted, changes))
-                with contextlib.suppress(OSError):  # The next check then has the table loaded again.
-                    self._fingerprint = await self._channel.read(self._requests.fingerprint)
-            finally:
-                self._loads += 1
         self._loaded, self.complaint = wanted, ""
+
+    async def _load(self, lines: Iterable[str]) -> None:
+        self._loads += 1
+        try:
+            await run("nft -f -", lines)
+            with contextlib.suppress(OSError):  # The next check then has the table loaded again.
+                self._fingerprint = await self._channel.read(self._requests.fingerprint)
+        finally:
+            self._loads += 1
 
     async def _commit(self, requests: Sequence[Request]) -> None:
         if requests:
