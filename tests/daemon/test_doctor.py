@@ -235,10 +235,9 @@ def test_a_relay_that_should_shape_and_does_not_is_reported(tmp_path, shapes):
     assert bool(list(_shaping(load_config(tmp_path / "relay.toml"), status))) is not shapes
 
 
-def test_the_settings_of_the_light_rate_still_load_although_it_is_gone(tmp_path):
-    gate = '[radio.light]\nkbps = 200\n[[gate.households]]\nprefix = "10.64.0.0/16"\nlength = 24'
-    (tmp_path / "relay.toml").write_text(f"{EXAMPLE.read_text()}\n{gate}")
-    assert "describes the relay" in doctor(tmp_path / "relay.toml").output
+def test_the_table_of_the_light_rate_is_refused_by_name_since_it_is_gone(tmp_path):
+    (tmp_path / "relay.toml").write_text(f"{EXAMPLE.read_text()}\n[radio.light]\nkbps = 200")
+    assert "unknown field `light`" in doctor(tmp_path / "relay.toml").output
 
 
 def test_a_route_that_depends_on_a_firewall_mark_is_reported_until_its_mend_is_made(rooftop):

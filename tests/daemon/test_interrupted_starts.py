@@ -5,11 +5,11 @@ import time
 
 import pytest
 
-from tests.daemon.rooftops import LADDER, chain, wait_for
+from tests.daemon.rooftops import LADDER, chain, location, wait_for
 
 pytestmark = pytest.mark.realtime
 
-START = {"asked_at": 1, "unanswered": True}
+START = {"asked_at": 1}
 
 
 def restart_without_the_route(home, far_end):
@@ -33,10 +33,8 @@ def test_a_stream_that_was_listed_is_not_withdrawn(tmp_path, path):
 def test_a_start_whose_sender_has_hung_up_is_not_admitted(tmp_path):
     with chain(tmp_path) as (home, _, far_end):
         far_end.process.send_signal(signal.SIGSTOP)
-        with (
-            pytest.raises(TimeoutError),
-            home.open("PUT", "/v1/streams/news", {"to": "c", "ladder": LADDER}, timeout_s=0.3),
-        ):
+        numbered = location(home, "/v1/streams/news", body := {"to": "c", "ladder": LADDER})
+        with pytest.raises(TimeoutError), home.open("PUT", numbered, body, timeout_s=0.3):
             pass
         time.sleep(0.2)
         far_end.process.send_signal(signal.SIGCONT)
@@ -47,7 +45,7 @@ def test_a_start_whose_sender_has_hung_up_is_not_admitted(tmp_path):
 @pytest.mark.parametrize(
     ("terms", "after_s"),
     [({}, 0), (START, 0), (START, 16)],
-    ids=["plain", "unanswered", "unanswered, later"],
+    ids=["plain", "dated", "dated, later"],
 )
 def test_a_stream_that_nobody_follows_is_listed_although_its_home_can_save_nothing(tmp_path, terms, after_s):
     with chain(tmp_path) as (home, replica, _):

@@ -47,7 +47,8 @@ def arrive(attempt, path, body):
 def hear_the_answer(attempt):
     attempt.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
     with attempt.makefile("rb") as answer:
-        return answer.readline().split()[:2]
+        text = answer.read().decode()
+    return int(text.split()[1]), re.findall(r"Location: \./(\S+)", text)[0]
 
 
 def test_a_late_cap_does_not_undo_a_later_one(home):
@@ -83,7 +84,9 @@ def test_a_start_whose_sender_is_heard_only_after_its_retry_was_refused_does_not
         arrive_unheard(attempt, "overtaken", {"to": "c", "ladder": LADDER})
         home.call("GET", "/v1/status")
         assert home.start_stream("overtaken", ladder=[[900_000, 50]])[0] == 409
-        assert hear_the_answer(attempt) == [b"HTTP/1.0", b"503"]
+        status, onward = hear_the_answer(attempt)
+    assert status == 307
+    assert home.call("PUT", f"/v1/streams/{onward}", {"to": "c", "ladder": LADDER}, redirects=0)[0] == 307
     assert "overtaken" not in home.live_streams()
 
 
@@ -109,10 +112,11 @@ def test_clients_that_cap_at_once_are_all_answered(home):
 
 
 def test_requests_that_are_sent_together_get_whole_answers_in_turn(home):
-    start = b"PUT /v1/streams/piped%d HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: 30\r\n%b\r\n"
-    start += b'{"to":"c","ladder":[[500,55]]}'
+    start = b"PUT %b HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: 30\r\n%b\r\n"
+    start += (body := b'{"to":"c","ladder":[[500,55]]}')
+    first, second = (location(home, f"/v1/streams/piped{n}", body).encode() for n in (1, 2))
     with connect(home) as connection, connection.makefile("rb") as answers:
-        connection.sendall(start % (1, b"") + start % (2, b"Expect: 100-continue\r\nConnection: close\r\n"))
+        connection.sendall(start % (first, b"") + start % (second, b"Expect: 100-continue\r\nConnection: close\r\n"))
         assert re.findall(rb"(?m)^H*T+P/1.1 \d+", answers.read()) == [b"HTTP/1.1 %d" % n for n in (200, 100, 200)]
     assert home.live_streams().keys() >= {"piped1", "piped2"}
 

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 import socket
 import subprocess
 
@@ -28,9 +29,9 @@ def curl(*arguments):
     return json.loads(subprocess.run(["curl", "-s", *arguments], capture_output=True, check=True).stdout)
 
 
-def test_the_documented_curl_commands_work_and_a_start_and_a_stop_need_no_redirect(home):
+def test_the_documented_curl_commands_work_and_a_stop_needs_no_redirect(home):
     url = f"{home.url}/v1/streams/direct"
-    assert curl("-X", "PUT", url, "-d", json.dumps(START))["result"] == "ok"
+    assert curl("-L", "-X", "PUT", url, "-d", json.dumps(START))["result"] == "ok"
     assert curl("-L", "-X", "PUT", f"{url}/cap", "-d", '{"kbps": 1000}')["result"] == "ok"
     assert home.live_streams()["direct"] == 1000
     assert curl("-X", "DELETE", url)["result"] == "ok"
@@ -50,8 +51,6 @@ def test_behind_nginx_a_request_takes_effect_only_if_its_sender_follows_the_redi
     with subprocess.Popen(["nginx", "-p", tmp_path, "-c", "nginx.conf", "-e", "log"]) as nginx:
         try:
             wait_for(lambda: socket.create_connection(("127.0.0.1", port)).close() is None)
-            if '""' in settings:  # It leaves no sign, so a start is redirected only if it could undo a refusal.
-                assert curl("-X", "PUT", url, "-d", json.dumps(TOO_LARGE))["result"] == "refused"
             assert curl("-X", "PUT", url, "-d", json.dumps(START))["result"] == "numbered"
             assert name not in home.live_streams()
             assert curl("-L", "-X", "PUT", url, "-d", json.dumps(START))["result"] == "ok"
@@ -73,27 +72,34 @@ def test_a_late_cap_undoes_nothing_whether_it_was_held_before_or_after_its_redir
 
 def test_a_late_start_does_not_run_after_its_retry_was_refused(home):
     path = "/v1/streams/late"
-    late = location(home, f"{path}?redirect=true", START)
-    assert home.call("PUT", path, TOO_LARGE, redirects=0)[0] == 409
+    late = location(home, path, START)
+    assert home.call("PUT", path, TOO_LARGE)[0] == 409
     assert [home.call("PUT", each, START, redirects=0)[0] for each in (path, late)] == [307, 307]
     assert "late" not in home.live_streams()
 
 
 def test_a_redirect_keeps_the_query(home):
     start = START | {"port": 5004}
-    assert home.call("PUT", location(home, "/v1/streams/camera?source=10.0.0.1&redirect=true", start), start)[0] == 200
+    assert home.call("PUT", location(home, "/v1/streams/camera?source=10.0.0.1", start), start)[0] == 200
     assert home.call("GET", "/v1/streams/camera")[1]["stream"]["source"] == "10.0.0.1"
 
 
-def test_a_sender_behind_a_tunnel_can_ask_for_the_redirect(home):
-    assert home.call("PUT", "/v1/streams/tunnelled?redirect=true", START, redirects=0)[0] == 307
+def test_a_start_whose_redirect_is_not_followed_does_not_seem_to_have_worked(home):
+    assert "curl -L" in curl("-X", "PUT", f"{home.url}/v1/streams/unheeded", "-d", json.dumps(START))["error"]
+    assert home.live_streams() == {}
+
+
+@pytest.mark.parametrize("name", [".", ".."])
+def test_curl_follows_the_redirect_of_a_name_that_is_only_dots(home, name):
+    reply = curl("-L", "--path-as-is", "-X", "PUT", f"{home.url}/v1/streams/{name}", "-d", json.dumps(START))
+    assert reply["grant"]["stream"] == name
 
 
 def test_a_redirect_names_its_last_segment_since_java_would_drop_it(home):
     home.start_stream("java")
     with home.open("PUT", "/v1/streams/java/cap", {"kbps": 500}) as response:
         assert response.getheader("Location").startswith("./cap?")
-    with home.open("PUT", "/v1/streams/a%2Fb%3Fc?redirect=true", START) as response:
+    with home.open("PUT", "/v1/streams/a%2Fb%3Fc", START) as response:
         assert response.getheader("Location").startswith("./a%2Fb%3Fc?")
 
 
@@ -122,3 +128,21 @@ def test_a_late_start_does_not_run_although_its_home_has_lost_its_disk_since_the
         home.start()
         home.wait_until_ready()
         assert home.call("PUT", "/v1/streams/lost", START, redirects=0)[0] == 307
+
+
+@pytest.mark.slow
+def test_a_late_start_does_not_run_although_its_home_has_been_restored_from_an_image_since_the_refusal(tmp_path):
+    with chain(tmp_path) as (home, *_):
+        home.process.send_signal(signal.SIGSTOP)
+        image = {file: file.read_bytes() for file in (home.folder / "disk").iterdir()}
+        home.process.send_signal(signal.SIGCONT)
+        held_after_its_redirect = location(home, "/v1/streams/restored", START)
+        assert home.call("PUT", "/v1/streams/restored", TOO_LARGE)[0] == 409
+        home.stop()
+        for file, content in image.items():
+            file.write_bytes(content)
+        home.start()
+        home.wait_until_ready()
+        for late in "/v1/streams/restored", held_after_its_redirect:
+            assert home.call("PUT", late, START, redirects=0)[0] == 307
+        assert home.live_streams() == {}

@@ -39,8 +39,6 @@ class Clients:
         self.subscriptions = {relay: Subscriptions(port, clock) for relay, port in ports.items()}
         self.versions: dict[str, tuple[int, int]] = {}
         """The newest that each stream's sender has seen."""
-        self.say_unanswered = False
-        """Whether a start says so until it has had an `ok`, as earlier releases asked. The relay must ignore it."""
         self.say_new = False
         """Whether a start says `new_name` until it has had an `ok`, as the gate's and the origin's do."""
         self.say_waited = False
@@ -57,8 +55,6 @@ class Clients:
     async def ask_once(self, exchange: Exchange, patience_s: float) -> Exchange:
         self.record.exchanges.append(exchange)
         method, path = ROUTES[exchange.verb]
-        if exchange.verb == "start" and self.say_unanswered and exchange.stream not in self.versions:
-            exchange.body = exchange.body | {"unanswered": True}
         if exchange.verb == "start" and self.say_new and exchange.stream not in self.versions:
             exchange.body = exchange.body | {"new_name": True}
         if exchange.verb == "start" and self.say_waited:
@@ -126,7 +122,7 @@ class Clients:
 
         The task ends with the connection, and tells whether an `ok` was lost. The record has no answer either way.
         """
-        lost = self.note(stream, "start", stream.terms | {"unanswered": self.say_unanswered})
+        lost = self.note(stream, "start", stream.terms)
 
         async def wait() -> bool:
             try:

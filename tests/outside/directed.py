@@ -336,7 +336,6 @@ async def _lose_a_start_in_a_crash(
     Unless the sender hangs up at once, the home saves the start, and nobody lists it before it is asked again.
     So those runs do without `airfare up`, whose map lists every stream.
     """
-    stage.clients.say_unanswered = True
     lost_oks = []
 
     async def ask_again(stream: Stream, errand: int, late_s: float | None) -> None:
@@ -401,7 +400,6 @@ async def start_asked_again_long_after_a_hang_up(stage: Stage) -> None:
 @on(mesh(*chain("wab"), link("bc", 0.8)))
 async def start_listed_and_asked_again(stage: Stage) -> None:
     """It is saved and listed, but its `ok` is lost. After the crash it must evict nobody, and be answered in time."""
-    stage.clients.say_unanswered = True
     for trial, late_s in enumerate([0, 2, 10]):
         first = stage.name(f"first{trial}", "a", "c", BASE_ONLY, priority=1)
         errand, lost_ok = await stage.clients.ask_and_lose_the_answer(first, 4)

@@ -30,7 +30,6 @@ def drawn(
     wobble: float = 0,
     seconds: float = 220,
     steady_state_s: float = 48,
-    say_unanswered: bool = False,
     say_waited: bool = False,
     say_new: bool = False,
     others: Callable[[Stage], Coroutine] | None = None,
@@ -47,7 +46,7 @@ def drawn(
 
     async def play(stage: Stage) -> None:
         saboteur, clients = stage.saboteur, stage.clients
-        clients.say_unanswered, clients.say_waited, clients.say_new = say_unanswered, say_waited, say_new
+        clients.say_waited, clients.say_new = say_waited, say_new
         for n in range(households):
             stage.meanwhile(clients.household(f"h{n}", random.Random(stage.rng.random())))
         if others:
@@ -94,10 +93,10 @@ RUNS = (
     drawn("lost-disks-and-new-names", 8, 60, (*LOST_DISKS, "crash-after-ok"), **SHORT, say_new=True),
     drawn("unwritable", 8, 80, UNWRITABLE),
     drawn("unwritable-rerouted", faults=(*UNWRITABLE, "frozen-home", "link-down", "partition"), reroutes=True),
-    drawn("asked-again", 12, 80, ("crash-while-starting", "crash-after-ok", "crash-loop"), say_unanswered=True),
-    drawn("long-waits", 12, 80, LONG_WAITS, say_unanswered=True, say_waited=True, say_new=True),
+    drawn("asked-again", 12, 80, ("crash-while-starting", "crash-after-ok", "crash-loop")),
+    drawn("long-waits", 12, 80, LONG_WAITS, say_waited=True, say_new=True),
     drawn("slow-processors", faults=("slow-processor",)),
-    drawn("second-client", 12, 80, **SHORT, say_unanswered=True, say_waited=True, others=operator),
+    drawn("second-client", 12, 80, **SHORT, say_waited=True, others=operator),
     drawn("lost-datagrams", 12, 80, ("lost-datagrams", "lost-datagrams", "short-crash", "blink"), **SHORT),
     drawn("shifting-hearing", 16, 80, ("fade", "blink", "crash"), **SHORT, vary=with_shifting_hearing),
     drawn("hung-disks", 8, 60, ("hung-disk", "hung-disk", "crash-after-ok"), **SHORT),

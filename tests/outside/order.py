@@ -25,7 +25,6 @@ async def stop_of_a_pending_start(stage: Stage) -> None:
 
     Meanwhile the home does nothing, pauses or crashes.
     """
-    stage.clients.say_unanswered = True
     names = (f"s{n}" for n in itertools.count())
 
     async def stopped_while_pending(stop_after_s: float) -> tuple[Stream, int]:
@@ -171,7 +170,7 @@ async def _lose_an_answer_in_a_crash(stage: Stage, comes_back: str) -> None:
 
 @on(mesh(*chain("wab"), link("bc", 0.8)))
 async def start_asked_again_unchanged(stage: Stage) -> None:
-    """As in the first example of docs/api.md, it does not say `unanswered`."""
+    """It asks as the first example of docs/api.md does."""
     await _lose_an_answer_in_a_crash(stage, "asking")
 
 

@@ -87,7 +87,7 @@ async def evening_of_faults(faults: tuple[str, ...], stage: Stage) -> None:
         return replace(stream, ladder=[(kbps + more, quality) for kbps, quality in stream.ladder])
 
     clients.draw_stream = draw_large_stream
-    clients.say_unanswered = clients.say_waited = True
+    clients.say_waited = True
     for n in range(24):
         stage.meanwhile(clients.household(f"h{n}", random.Random(stage.rng.random())))
     stage.meanwhile(operator(stage))

@@ -30,7 +30,7 @@ def shared(*pairs: str) -> list[Link]:
 
 
 def tell_of_waits(stage: Stage) -> None:
-    stage.clients.say_unanswered = stage.clients.say_waited = True
+    stage.clients.say_waited = True
 
 
 @on(rerouting(*shared("ab", "ac"), link("bp", 1000, SHARED), link("pd"), costly(link("cd")), link("aw"), link("ax")))

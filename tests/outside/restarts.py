@@ -104,12 +104,10 @@ async def short_pauses_beside_a_dead_replica(stage: Stage) -> None:
 @on(mesh(*chain("wab"), link("bc", 0.8)))
 async def starts_whose_oks_are_lost(stage: Stage) -> None:
     """The sender waits, but its `ok` never reaches it. The home dies, the air goes to another, and it asks again."""
-    for trial, unanswered in enumerate([True, False]):
-        stage.clients.say_unanswered = unanswered
+    for trial in range(2):
         first = stage.name(f"first{trial}", "a", "c", BASE_ONLY, priority=1)
-        terms = first.terms | {"unanswered": unanswered}
-        lost = stage.clients.note(first, "start", terms)
-        await web.fetch(stage.mesh.ports["a"], "PUT", f"/v1/streams/{first.name}", terms)
+        lost = stage.clients.note(first, "start", first.terms)
+        await web.fetch(stage.mesh.ports["a"], "PUT", f"/v1/streams/{first.name}", first.terms)
         lost.ended = stage.now()
         await stage.clients.look("a", "list")
         async with stage.saboteur.dead(["a"]):

@@ -134,7 +134,7 @@ def disowned(doctor: Callable[[Record], None], crash: bool) -> Callable[[Record]
     def both(record: Record) -> None:
         doctor(record)
         record.faults += [Fault("crash", ["a"], 31, 32)] * crash
-        ask(record, 33, "start", "unavailable", status=503, body={"unanswered": True})
+        ask(record, 33, "start", "unavailable", status=503)
 
     return both
 
@@ -143,10 +143,10 @@ def unanswered_only_before_the_crash(record: Record) -> None:
     """The crash ends the request, and the sender never tells the restarted home that it had no answer."""
     shown_and_taken_back(record)
     record.faults.append(Fault("crash", ["a"], 31, 32))
-    ask(record, 30.8, "start", "unavailable", status=503, body={"unanswered": True})
+    ask(record, 30.8, "start", "unavailable", status=503)
 
 
-def listed_after_a_crash(state: str, crash_at: float = 31, unanswered: bool = True) -> Callable[[Record], None]:
+def listed_after_a_crash(state: str, crash_at: float = 31) -> Callable[[Record], None]:
     """A start with no answer is listed in that state at 35 s. It is asked again at 37 s, and is gone at 40 s."""
 
     def doctor(record: Record) -> None:
@@ -155,7 +155,7 @@ def listed_after_a_crash(state: str, crash_at: float = 31, unanswered: bool = Tr
         record.faults = [Fault("crash", ["a"], crash_at, crash_at + 1)]
         ask(record, 30, "start", "unavailable", status=503)
         ask(record, 35, "list", "", stream=None, answer=[shown])
-        ask(record, 37, "start", "refused", status=409, body={"unanswered": unanswered})
+        ask(record, 37, "start", "refused", status=409)
 
     return doctor
 
@@ -417,7 +417,7 @@ LIES = {
     "a start that ran after a crash and was taken back": (always.listings, listed_after_a_crash("active")),
     "a stalled start that was taken back with no crash": (always.listings, listed_after_a_crash("stalled", 50)),
     "a stalled start that was sent after the crash": (always.listings, listed_after_a_crash("stalled", 29.5)),
-    "a stalled start that nobody disowned": (always.listings, listed_after_a_crash("stalled", unanswered=False)),
+    "a stalled start that nobody disowned": (always.listings, listed_after_a_crash("stalled")),
     "an ok with no replica": (always.no_false_ok, lambda r: r.faults.append(Fault("failing disk", ["b"], 4, 8))),
     "a grant from an unwritable disk": (always.unwritable, granted_from_an_unwritable_disk),
     "a home that falls silent": (timely.signs_of_life, lambda r: setattr(r.followings[0], "timed_out", True)),

@@ -5,12 +5,12 @@ import math
 import socket
 import struct
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from contextlib import asynccontextmanager, contextmanager, nullcontext, suppress
+from contextlib import asynccontextmanager, contextmanager, nullcontext
 from functools import partial
 from time import monotonic
 from typing import Self, TypeVar
 from urllib.parse import quote, urlencode
-from weakref import WeakSet, WeakValueDictionary
+from weakref import WeakValueDictionary
 
 import aiohttp
 import msgspec
@@ -65,9 +65,8 @@ class Client:
         self.url = (url if "://" in url else f"http://{url}").rstrip("/")
         self._patience_s = math.inf if patience_s is None else patience_s
         self._busy_s = max(busy_s, self._patience_s)
-        self._sockets: WeakSet[socket.socket] = WeakSet()
         self._http = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, socket_factory=self._new_socket),
+            connector=aiohttp.TCPConnector(limit=0, socket_factory=_abrupt_socket),
             headers={"Authorization": f"Bearer {token.strip()}"} if token else None,
             timeout=aiohttp.ClientTimeout(),
             cookie_jar=aiohttp.DummyCookieJar(),
@@ -98,20 +97,13 @@ class Client:
             await self.feed.close()
             await self._partings.finish()
         finally:
-            for tcp in self._sockets:
-                _acknowledge_now(tcp)
             await self._http.close()
 
     # `new_name` gains a start within seconds after a power cut that leaves neighbours dead, in place of a wait
     # for them. Off because an absent neighbour may know a name that has been used before. Turn it on for a random name.
     # See journal/a-simpler-api.md.
-    async def start(
-        self, stream: Stream, *, new_name: bool = False, asker: int | None = None, unanswered: bool = False
-    ) -> Reply:
-        """Starts a stream. `new_name` says that the caller has just made its name up. For `asker`, see `stop_soon`.
-
-        `unanswered` is accepted and ignored, as the relay does with the request's field of that name.
-        """
+    async def start(self, stream: Stream, *, new_name: bool = False, asker: int | None = None) -> Reply:
+        """Starts a stream. `new_name` says that the caller has just made its name up. For `asker`, see `stop_soon`."""
         body = msgspec.to_builtins(stream.without_sender())
         body["new_name"] = new_name
         path, sent_at = _stream_path(body.pop("name")), monotonic()
@@ -187,10 +179,6 @@ class Client:
     async def report_gate(self, report: GateReport) -> Reply:
         """For `airfare gate`. It is not retried, since the next report replaces it."""
         return await self._try("PUT", "/v1/gate", Reply, report)
-
-    def _new_socket(self, address: aiohttp.AddrInfoType) -> socket.socket:
-        self._sockets.add(tcp := _abrupt_socket(address))
-        return tcp
 
     async def _open_websocket(self) -> aiohttp.ClientWebSocketResponse:
         timeout = aiohttp.ClientWSTimeout(ws_close=CLOSING_S)
@@ -321,12 +309,6 @@ def _abrupt_socket(address: aiohttp.AddrInfoType) -> socket.socket:
     tcp = socket.socket(*address[:3])
     tcp.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     return tcp
-
-
-def _acknowledge_now(tcp: socket.socket) -> None:
-    """A reset would overtake the delayed acknowledgement from which a home learns that its `ok` has arrived."""
-    with suppress(OSError, AttributeError):  # It is closed already, or this is not Linux.
-        tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)
 
 
 def _stream_path(name: str) -> str:

@@ -25,7 +25,7 @@ PARAMETERS = {
     "source": "The address from which layered UDP comes, if that is not the machine that asks",
     "asker": "A random whole number. A stop that gives one stops only a stream whose first start gave the same",
     "number": "`new`, or the two parts of the number in the last answer, as in `3,41`",
-    "redirect": "`true` has the number come by a redirect, even for the first start of a name",
+    "redirect": "`true` in the URL of a redirect, so that any later number comes by a redirect too",
     "version": "The last version that the sender has applied, as in `3,41`",
     "receipt": "The last receipt that a grant of this stream had",
     "stamps": "`true` puts an `id` before each event and heartbeat: the seconds since the request arrived",

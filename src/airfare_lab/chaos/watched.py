@@ -59,4 +59,4 @@ class WatchedRelay(Relay):
         msgspec.json.encode([status, sessions, self.is_behind, self.is_starved, self.price_total, self.has_streams])
         for name in [*(session.stream.name for session in sessions), *self.in_doubt]:
             msgspec.json.encode([self.session(name), self.stream(name), self.suspected_since(name)])
-            msgspec.json.encode([self.ended_s(self._clock.now, name), name in self.refusals])
+            msgspec.json.encode(self.ended_s(self._clock.now, name))

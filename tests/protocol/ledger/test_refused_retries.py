@@ -2,7 +2,7 @@
 
 import pytest
 
-from airfare.model.stream import Result, Stop
+from airfare.model.stream import Result
 from airfare_lab.scenario import Crash, Restart
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Habits, Hazards
@@ -31,20 +31,3 @@ def test_a_retry_that_was_refused_is_not_listed_when_the_disk_with_its_first_att
     assert [reply.result for reply in replies(simulation.hosts["h"].lines)] == [Result.REFUSED]
     simulation.run_until(back_at + 20)
     assert simulation.relay("h").sessions() == []
-
-
-UNNOTICED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="every restart would have to redirect")
-
-
-@pytest.mark.parametrize("disk", ["kept", "empty", pytest.param("old", marks=UNNOTICED)])
-def test_a_refused_name_is_redirected_for_ten_minutes_across_restarts(disk):
-    faults = Crash(20, "a"), Restart(21, "a", disk), Crash(30, "a"), Restart(31, "a")
-    simulation = Simulation(mesh(["ab"], *faults, duration_s=700))
-    simulation.run_until(15)
-    simulation.relay("a").refusals.add(simulation.hosts["a"].clock, "refused", lambda: None)
-    simulation.hosts["a"].ask(Stop("unrelated"), lambda _: None)  # so that the relay is polled, and writes
-    simulation.run_until(600)
-    refusals = simulation.relay("a").refusals
-    assert ("refused" in refusals, "other" in refusals) == (True, disk == "empty")
-    simulation.run_until(640)
-    assert "refused" not in refusals

@@ -1,9 +1,10 @@
-"""What releases before 2.0 saved about their links. Only their prices have kept their format."""
+"""What earlier releases saved about their links and their refusals, and nothing reads any more."""
 
 from airfare.protocol.disk import Disk
 
 _SEATS = "base loads", "base loads out of range"
 _RETIRED = *_SEATS, "busy links", "channels", "tags", "upstream neighbours"
+_RETIRED_PREFIXES = "partners/", "refused/"
 
 
 def has_old_seats(disk: Disk) -> bool:
@@ -12,5 +13,5 @@ def has_old_seats(disk: Disk) -> bool:
 
 
 def delete_old_keys(disk: Disk) -> None:
-    for key in [key for key in disk.image if key in _RETIRED or key.startswith("partners/")]:
+    for key in [key for key in disk.image if key in _RETIRED or key.startswith(_RETIRED_PREFIXES)]:
         disk.put(key, None)
