@@ -69,4 +69,3 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 | `every-restart-waits.patch` | a restarted home waits for every former neighbour | [ten-minutes-passed-for-evidence](../bugs/ten-minutes-passed-for-evidence.md) |
 | `leases-for-both-directions.patch` | a lease on a slow route needs both directions of each link | [a-stale-rate-on-slow-hops](../bugs/a-stale-rate-on-slow-hops.md) |
 
-`starts-that-no-image-can-lose.patch` has fixes for a stream that an old image hides, for two boxes that give out one name, for a spare's abandonment, and for the playbook's lone gateway. It adds a field to rosters and changes a fault test and the model. It is not applied, since nobody has reviewed it or tried to break it.

@@ -8,7 +8,7 @@ from airfare.model.stream import Result, State
 from airfare.protocol.relay import Relay
 from airfare_lab.scenario import Crash, Hearing, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
-from tests.protocol.ledger.stars import backups, restore
+from tests.protocol.ledger.stars import backups, refused_after_trust_disk, restore
 from tests.protocol.meshes import LADDERS, ask, epoch_of, link, mesh, rates, start
 
 
@@ -44,11 +44,11 @@ def two_boxes(shared, *events, setup="lost disk", duration_s=90):
     return Simulation(scenario, make_relay=type("Each", (Box,), {"setup": setup}))
 
 
-def change(simulation, t, box="h"):
+def change(simulation, t, box="h", cap_result=Result.OK):
     simulation.run_until(t)
     fresh = stream.Start(stream.Stream("fresh", "b", LADDERS["flat"], 0))
-    for request in stream.Stop("stopped"), stream.Cap("capped", 1000), fresh:
-        assert ask(simulation, box, request).result is Result.OK
+    requests = stream.Stop("stopped"), stream.Cap("capped", 1000), fresh
+    assert [ask(simulation, box, each).result for each in requests] == [Result.OK, cap_result, Result.OK]
 
 
 def listing(simulation, t, box="h"):
@@ -67,8 +67,9 @@ def test_a_home_goes_on_once_the_other_box_is_off_and_keeps_what_it_confirms(for
     simulation = two_boxes(shared, Crash(10 + for_s, "n"), Crash(65, "h"), Restart(66, "h"), setup=setup)
     simulation.run_until(25 + for_s)
     assert {simulation.grant(name).state for name in ("via-a", "capped")} == {State.ACTIVE}
-    change(simulation, 50)
-    assert listing(simulation, 80) == CHANGED
+    was_overridden = (for_s, shared, setup) == (20, "a", "trusted")  # Only then has the other box forced the quorum.
+    change(simulation, 50, cap_result=Result.REFUSED if was_overridden else Result.OK)
+    assert listing(simulation, 80) == CHANGED | ({"capped": None} if was_overridden else {})
 
 
 def test_a_home_goes_on_after_the_other_box_has_restarted_again_and_again():
@@ -185,8 +186,11 @@ def test_a_home_keeps_what_a_trusted_box_has_confirmed_beside_one_of_its_three_n
     """The home is away meanwhile. If it ran, it would keep its name, and the other box could confirm nothing."""
     simulation = two_boxes("a", Pause(9, "h"), Crash(30, "n"), Resume(31, "h"), setup="trusted")
     simulation.run_until(20)
-    assert ask(simulation, "n", stream.Cap("capped", 1000)).result is Result.OK
-    assert listing(simulation, 60)["capped"] == 1000
+    refused_after_trust_disk(simulation, stream.Cap("capped", 1000), box="n")
+    fresh = stream.Start(stream.Stream("fresh", "a", LADDERS["flat"], 0))
+    for request in stream.Stop("stopped"), fresh, stream.Cap("fresh", 1000):
+        assert ask(simulation, "n", request).result is Result.OK
+    assert listing(simulation, 60) == {"via-a": None, "capped": None, "fresh": 1000}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-renamed-only-neighbour.md")

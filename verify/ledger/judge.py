@@ -130,7 +130,9 @@ class Judge(Machines):
         if self.log is not None:
             shown = request.receipt and request.receipt.row.id
             self.say(box, request[:6], shown, f"{fits=} {is_awaited=} ->", reply[:3], row)
-        if reply.is_final:
+        if verdict is Verdict.OVERRIDDEN:
+            self.expect(self.has_overridden, True, "a cap is refused without --trust-disk")
+        elif reply.is_final:
             self._judge(box, request, reply, is_awaited)
         return reply
 

@@ -1,5 +1,6 @@
 """Random stories in which the only good copy of a change is on a neighbour that is off."""
 
+from airfare.protocol.ledger.book import Verdict
 from verify.ledger.machines import seated
 from verify.ledger.stories import Story
 
@@ -58,11 +59,22 @@ class Overriding(Story):
         self._restart_with_others("h", set())
         if replicas := seated(world.live("h")):
             world.has_forked = True
-            world.homes["h"].override(replicas)
-            cap, reply = world.ask("h", world.request("cap", "fixed"))
-            world.repair()
-            row = world.homes["h"].owner("fixed")
-            world.expect(bool(reply.is_final and row and row.cap[1] == cap.value), True, "a trusted disk's cap is lost")
+            world.override("h", replicas)
+            self._check_caps_after_the_override()
+
+    def _check_caps_after_the_override(self) -> None:
+        """An old stream's cap stands or is refused. A new stream takes a plain name and a cap, and both stand."""
+        world, home = self.world, self.world.homes["h"]
+        cap, reply = world.ask("h", world.request("cap", "fixed"))
+        world.expect(reply.is_final, True, "a cap waits after --trust-disk")
+        for kind in ("start", "cap"):
+            new_cap, new_reply = world.ask("h", world.request(kind, "after"))
+            world.expect(new_reply.verdict is Verdict.OK, True, f"a new stream's {kind} waits after --trust-disk")
+        world.repair()
+        old, new = home.owner("fixed"), home.owner("after")
+        stands = bool(old and old.cap[1] == cap.value)
+        world.expect(stands == (reply.verdict is not Verdict.OVERRIDDEN), True, "a trusted disk's cap is lost")
+        world.expect(bool(new and new.cap[1] == new_cap.value), True, "a trusted disk's cap is lost")
 
     def _override_with(self, savers: frozenset[str]) -> None:
         """The history that will be lost has had a `--trust-disk` too."""
@@ -71,5 +83,5 @@ class Overriding(Story):
         world.work("h")
         world.boot("h", self.rng.randrange(4))
         world.work("h")
-        world.homes["h"].override(tuple(map(world.replica, sorted(savers))))
+        world.override("h", tuple(map(world.replica, sorted(savers))))
         world.work("h")

@@ -29,6 +29,7 @@ WHYS = {
     Why.LOST: "its home lost a change with its disk, and no replica that has the change came back",
     Why.TOO_MANY: f"its home already has {MAX_STREAMS:,} streams, which is the limit",
     Why.BUSY: "a relay is too busy, or the mesh has yet to decide",
+    Why.OVERRIDDEN: "a stream from before --trust-disk takes no new cap (stop it, and start one with a new name)",
 }
 NO_ROUTE_ADVICE = f"check its address, and that it is 1 to {MAX_HOPS} hops away, with a running relay at each hop"
 DEAD_ENDS = {

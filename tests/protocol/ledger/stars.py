@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from airfare.model import stream
-from airfare.model.stream import Result
+from airfare.model.stream import Cause, Reply, Result, Why
 from airfare.protocol.ports import Write
 from airfare.protocol.relay import Relay
 from airfare_lab.scenario import Cap, Crash, Restart, Stop
@@ -122,6 +122,14 @@ def confirmed(simulation, request):
     while (reply := ask(simulation, "h", request)).result is not Result.OK:
         assert simulation.now < give_up_at
     return reply
+
+
+def refused_after_trust_disk(simulation, cap, box="h"):
+    """A stream from before a `--trust-disk` takes no cap. Like `confirmed`, it repeats the request after a 503."""
+    give_up_at = simulation.now + 30
+    while (reply := ask(simulation, box, cap)).result is Result.UNAVAILABLE:
+        assert simulation.now < give_up_at
+    assert reply == Reply(Result.REFUSED, cause=Cause(Why.OVERRIDDEN))
 
 
 def change_behind_the_followers(simulation, t):

@@ -16,6 +16,7 @@ from tests.protocol.ledger.stars import (
     listing,
     lose_senders,
     play,
+    refused_after_trust_disk,
     remember_stops_for,
     replicas,
     restart,
@@ -82,9 +83,9 @@ def test_a_backup_with_the_first_ones_stop_does_not_end_the_later_stream():
 @pytest.mark.parametrize("restarts", [0, 2])
 @TRUSTED_RESTARTS
 def test_the_right_changes_win_although_both_histories_have_skipped_to_the_same_incarnation(restarts):
-    """h goes on without d after a power cut. Then h and x are restored to before that, and y is late."""
+    """h goes on without d after a crash. Then h and x are restored to before that, and y is late."""
     again = [event for t in range(40, 40 + 3 * restarts, 3) for event in (Crash(t, "h"), Restart(t + 1, "h"))]
-    simulation = play(star("xyd", *STARTS, *crash(10, "hxyd"), *restart(11, "hxy"), *again, duration_s=200))
+    simulation = play(star("xyd", *STARTS, *crash(10, "hd"), Restart(11, "h"), *again, duration_s=200))
     old = backups(simulation, 9.9, "hx")
     lose_senders(simulation, "capped", "stopped")
     simulation.run_until(50)
@@ -93,15 +94,17 @@ def test_the_right_changes_win_although_both_histories_have_skipped_to_the_same_
     simulation.add(*crash(55, "hxy"), *restart(56, "hxd"), Crash(110, "h"), Restart(111, "h"), Restart(120, "y"))
     restore(simulation, 55.5, old)
     assert listing(simulation, 90) == {"capped": None, "stopped": None}
+    confirmed(simulation, CAM)
     for kbps in range(1990, 2001):
-        confirmed(simulation, stream.Cap("capped", kbps))
-    assert listing(simulation, 130) == {"capped": 2000}
+        refused_after_trust_disk(simulation, stream.Cap("capped", kbps))
+        confirmed(simulation, stream.Cap("cam", kbps))
+    assert listing(simulation, 130) == {"capped": 500, "cam": 2000}
 
 
 def with_a_rival(*events):
     """Two old disks have outvoted y, which has an earlier cap. It is back when h next restarts, at 111 s."""
-    power_cuts = *crash(10, "hxyd"), *restart(11, "hxy"), *crash(35, "hxy"), *restart(36, "hxy")
-    simulation = play(star("xyd", *STARTS, *power_cuts, *events, duration_s=300))
+    crashes = *crash(10, "hd"), Restart(11, "h"), Crash(35, "h"), Restart(36, "h")
+    simulation = play(star("xyd", *STARTS, *crashes, *events, duration_s=300))
     old = backups(simulation, 9.9, "hx")
     lose_senders(simulation, "capped", "stopped")
     simulation.run_until(52)
@@ -109,14 +112,15 @@ def with_a_rival(*events):
     simulation.add(*crash(55, "hxy"), *restart(56, "hxd"), Crash(110, "h"), *restart(111, "hy"))
     restore(simulation, 55.5, old)
     simulation.run_until(90)
-    confirmed(simulation, stream.Cap("capped", 2000))
+    refused_after_trust_disk(simulation, stream.Cap("capped", 2000))
     confirmed(simulation, CAM)
+    confirmed(simulation, stream.Cap("cam", 2000))
     return simulation
 
 
 @TRUSTED_RESTARTS
 def test_the_right_changes_win_over_those_of_a_replica_that_two_old_disks_had_outvoted():
-    assert listing(with_a_rival(), 140) == {"capped": 2000, "stopped": None, "cam": None}
+    assert listing(with_a_rival(), 140) == {"capped": 500, "stopped": None, "cam": 2000}
 
 
 @pytest.mark.parametrize(
@@ -129,7 +133,7 @@ def test_later_changes_win_although_a_neighbour_is_down_when_the_outvoted_replic
     simulation = with_a_rival(Crash(110, "d"), Restart(111 + away_s, "d"))
     for name in "capped", "stopped", "cam":
         follow_like_curl(simulation, name, 112, 131 + away_s)
-    assert listing(simulation, 131 + away_s) == {"capped": 2000, "stopped": None, "cam": None}
+    assert listing(simulation, 131 + away_s) == {"capped": 500, "stopped": None, "cam": 2000}
 
 
 # One old disk, from before the home went on without its replicas
@@ -292,9 +296,11 @@ def with_a_spare_voter_outvoted(*events):
 def test_changes_that_are_confirmed_after_a_neighbour_was_outvoted_stand_when_it_is_back():
     simulation = with_a_spare_voter_outvoted(Crash(100, "h"), Restart(100, "d"), Restart(101, "h"))
     simulation.run_until(80)
-    confirmed(simulation, stream.Cap("capped", 1000))
-    confirmed(simulation, stream.Stop("stopped"))
-    assert listing(simulation, 120) == {"capped": 1000}
+    refused_after_trust_disk(simulation, stream.Cap("capped", 1000))
+    cam = stream.Start(stream.Stream("cam", "x", LADDERS["flat"], 0))
+    for request in stream.Stop("stopped"), cam, stream.Cap("cam", 1000):
+        confirmed(simulation, request)
+    assert listing(simulation, 120) == {"capped": 3029, "cam": 1000}
 
 
 def test_a_neighbour_is_not_outvoted_if_it_boots_a_few_seconds_late():

@@ -177,13 +177,16 @@ def start_and_follow(simulation):
 
 @pytest.mark.slow
 @MEANWHILE
-@pytest.mark.parametrize(("asks", "cap"), [(stream.Refresh("cam"), None), (stream.Cap("cam", 5000), 5000)])
+@pytest.mark.parametrize(
+    ("asks", "result"), [(stream.Refresh("cam"), Result.OK), (stream.Cap("cam", 5000), Result.REFUSED)]
+)
 @TRUSTED_RESTARTS
-def test_a_start_that_was_in_use_returns_for_a_cap_or_a_follower_that_shows_no_version(asks, cap, meanwhile):
+def test_a_start_that_was_in_use_returns_for_a_cap_or_a_follower_that_shows_no_version(asks, result, meanwhile):
+    """The cap finds the stream, and is refused only because that is from before `--trust-disk`."""
     simulation, back_at = outvoted(start_and_follow, 80, *meanwhile)
     simulation.run_until(back_at + 10)
-    assert ask(simulation, "h", asks).result is Result.OK
-    assert listing(simulation, back_at + 30) == {"first": None, "cam": cap}
+    assert ask(simulation, "h", asks).result is result
+    assert listing(simulation, back_at + 30) == {"first": None, "cam": None}
 
 
 @pytest.mark.parametrize("meanwhile", [(), (Pause(75, "h"), Resume(78, "h"))], ids=["running", "paused"])

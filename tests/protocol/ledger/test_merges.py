@@ -17,6 +17,7 @@ from tests.protocol.ledger.stars import (
     in_doubt,
     listing,
     play,
+    refused_after_trust_disk,
     replicas,
     restart,
     restore,
@@ -165,11 +166,11 @@ def with_a_spare_box():
     return simulation
 
 
-def test_the_cap_of_the_box_that_took_over_last_wins_although_neither_knew_of_the_other():
+def test_only_the_box_that_needed_no_trust_disk_confirms_a_cap_although_neither_knew_of_the_other():
     simulation = with_a_spare_box()
     confirmed(simulation, stream.Cap("cam", 900))
-    assert ask(simulation, "n", stream.Cap("cam", 500)).result is Result.OK
-    assert listing(simulation, 850) == {"cam": 500}
+    refused_after_trust_disk(simulation, stream.Cap("cam", 500), box="n")
+    assert listing(simulation, 850) == {"cam": 900}
 
 
 def test_a_spare_boxs_start_is_merged_although_the_home_has_forgotten_many_stops():

@@ -5,14 +5,14 @@ import pytest
 from airfare.model.stream import Cap, Refresh, Result, Start, Stop, Stream
 from airfare_lab.scenario import Crash, Restart
 from airfare_lab.simulator import Simulation
-from tests.protocol.ledger.stars import MANY_RESTARTS, backups, listing, restore
+from tests.protocol.ledger.stars import MANY_RESTARTS, backups, listing, refused_after_trust_disk, restore
 from tests.protocol.ledger.test_second_merges import with_a_trusted_spare
 from tests.protocol.meshes import LADDERS, ask, link, mesh, start
 
 pytestmark = [pytest.mark.slow, pytest.mark.parametrize("restarted", ["h", "n", "hn"])]
 
 
-def listing_after_a_merge(restarted, *requests, met_at=300):
+def listing_after_a_merge(restarted, *requests, met_at=300, refused=()):
     """The spare, n, has a backup of h, and the cables of b and c from 20 s until it is switched off."""
     links = []
     for channel, name in enumerate("abcd", 1):
@@ -35,6 +35,8 @@ def listing_after_a_merge(restarted, *requests, met_at=300):
     simulation.run_until(80)
     for box, request in requests:
         assert ask(simulation, box, request).result is Result.OK
+    for box, cap in refused:
+        refused_after_trust_disk(simulation, cap, box)
     return listing(simulation, met_at + 20)
 
 
@@ -43,8 +45,10 @@ def test_a_spare_boxs_start_is_merged(restarted):
     assert listing_after_a_merge(restarted, ("n", new)) == {"cam": None, "new": None}
 
 
-def test_a_spare_boxs_cap_replaces_an_earlier_one(restarted):
-    assert listing_after_a_merge(restarted, ("h", Cap("cam", 2000)), ("n", Cap("cam", 1000))) == {"cam": 1000}
+def test_a_trusted_spare_caps_only_its_own_streams_and_the_caps_of_both_boxes_stand(restarted):
+    new = Start(Stream("new", "b", LADDERS["news"], 80))
+    changes = ("h", Cap("cam", 2000)), ("n", new), ("n", Cap("new", 1000))
+    assert listing_after_a_merge(restarted, *changes, refused=[("n", Cap("cam", 1000))]) == {"cam": 2000, "new": 1000}
 
 
 @pytest.mark.parametrize("met_at", [300, 800], ids=["remembered", "forgotten"])

@@ -14,6 +14,7 @@ from tests.protocol.ledger.stars import (
     listing,
     lose_senders,
     play,
+    refused_after_trust_disk,
     restart,
     restore,
     star,
@@ -22,12 +23,13 @@ from tests.protocol.ledger.stars import (
 from tests.protocol.meshes import LADDERS, ask, start
 
 TRUSTED_AT = 61
+CAM = stream.Start(stream.Stream("cam", "d", LADDERS["flat"], 0))
 
 
 def trusted_after_a_leap():
     """h skips incarnations with x and y. It is restored to before that, and trusts its disk while only d is up."""
 
-    faults = *crash(10, "hxyd"), *restart(11, "hxy"), *crash(60, "hxy"), *restart(TRUSTED_AT, "hd")
+    faults = *crash(10, "hd"), Restart(11, "h"), *crash(60, "hxy"), *restart(TRUSTED_AT, "hd")
     simulation = play(star("xyd", *STARTS, *faults, duration_s=200))
     trust_the_disk(simulation, TRUSTED_AT)
     old = backups(simulation, 9.9, "h")
@@ -41,25 +43,28 @@ def trusted_after_a_leap():
     return simulation, seen
 
 
+def change_after_the_trust(simulation):
+    refused_after_trust_disk(simulation, stream.Cap("capped", 1000))
+    for request in stream.Stop("stopped"), CAM, stream.Cap("cam", 1000):
+        confirmed(simulation, request)
+
+
 @pytest.mark.parametrize("meanwhile", [(), (Crash(119, "h"), Restart(120, "h"))], ids=["running", "restarting"])
 @TRUSTED_RESTARTS
 def test_later_changes_stand_when_the_forgotten_replicas_return(meanwhile):
     simulation, _ = trusted_after_a_leap()
-    confirmed(simulation, stream.Cap("capped", 1000))
-    confirmed(simulation, stream.Stop("stopped"))
-    confirmed(simulation, stream.Start(stream.Stream("cam", "d", LADDERS["flat"], 0)))
+    change_after_the_trust(simulation)
     simulation.add(*meanwhile, *restart(119.5, "xy"))
-    assert listing(simulation, 140) == {"capped": 1000, "cam": None}
+    assert listing(simulation, 140) == {"capped": 3029, "cam": 1000}
 
 
 @TRUSTED_RESTARTS
 def test_changes_after_a_trusted_disk_stand_although_the_home_then_loses_that_disk():
     simulation, seen = trusted_after_a_leap()
     assert simulation.relay("h").session("capped").grant.version > seen
-    confirmed(simulation, stream.Cap("capped", 1000))
-    confirmed(simulation, stream.Stop("stopped"))
+    change_after_the_trust(simulation)
     simulation.add(Crash(119, "h"), Restart(120, "h", "empty"), *restart(119.5, "xy"))
-    assert listing(simulation, 140) == {"capped": 1000}
+    assert listing(simulation, 140) == {"capped": 3029, "cam": 1000}
 
 
 @TRUSTED_RESTARTS

@@ -19,6 +19,7 @@ from tests.protocol.ledger.stars import (
     listing,
     lose_senders,
     play,
+    refused_after_trust_disk,
     remember_stops_for,
     restart,
     restore,
@@ -107,20 +108,22 @@ def test_an_outvoted_stop_and_cap_return_although_the_old_disks_have_missed_rest
 
 @pytest.mark.parametrize("restarts", [1, 2, 3])
 @TRUSTED_RESTARTS
-def test_a_cap_that_was_confirmed_since_stays_although_the_lost_one_has_a_higher_number(restarts):
+def test_a_cap_is_refused_while_an_outvoted_one_may_have_a_higher_number_and_that_one_returns(restarts):
     simulation = outvoted_across_restarts(restarts)
-    confirmed(simulation, stream.Cap("capped", 500))
-    assert listing(simulation, 90) == {"capped": 500}
+    refused_after_trust_disk(simulation, stream.Cap("capped", 500))
+    assert listing(simulation, 90) == CHANGED
 
 
 @pytest.mark.parametrize("restarts", [1, 3], ids=["the stop is lost", "the cap is undone"])
 @TRUSTED_RESTARTS
 def test_the_right_changes_win_although_the_home_has_restarted_both_before_and_after_the_old_disks(restarts):
     simulation = outvoted_across_restarts(restarts)
+    confirmed(simulation, stream.Start(stream.Stream("cam", "x", LADDERS["flat"], 0)))
     for kbps in range(500, 520):
-        confirmed(simulation, stream.Cap("capped", kbps))
+        refused_after_trust_disk(simulation, stream.Cap("capped", kbps))
+        confirmed(simulation, stream.Cap("cam", kbps))
     simulation.add(Crash(75, "h"), Restart(76, "h"))
-    assert listing(simulation, 100) == {"capped": 519}
+    assert listing(simulation, 100) == CHANGED | {"cam": 519}
 
 
 def outvoted_start(back_at, has_receipt=False):
