@@ -4,7 +4,6 @@ A busy home's event loop turns about ten times a second, so these tests count tu
 """
 
 import asyncio
-import gc
 from random import Random
 from types import SimpleNamespace
 
@@ -13,7 +12,6 @@ import pytest
 from aiohttp import WSMessage, WSMsgType
 
 from airfare.daemon import api
-from airfare.daemon.collector import collecting_by_growth
 from airfare.daemon.followers import Followers
 from airfare.model.following import Order
 from airfare.model.stream import QUIET_S, Refresh, Start, Stream
@@ -67,36 +65,6 @@ def test_a_home_that_is_behind_beats_so_often_that_a_step_of_800_ms_stalls_no_se
         return max(gaps)
 
     assert asyncio.run(asyncio.wait_for(run(), 60)) < QUIET_S
-
-
-def test_a_relay_that_is_behind_puts_off_full_collections_but_not_for_ever(monkeypatch):
-    async def collects(growth, is_behind):
-        monkeypatch.setattr("sys.getallocatedblocks", lambda: 1000)
-        with collecting_by_growth(lambda: is_behind):
-            monkeypatch.setattr("sys.getallocatedblocks", lambda: 1000 * growth)
-            before = gc.get_stats()[2]["collections"]
-            gc.collect(1)
-            await asyncio.sleep(0)
-            return gc.get_stats()[2]["collections"] > before
-
-    usual, cases = gc.get_threshold(), [(1.1, False), (1.2, False), (1.2, True), (1.6, True)]
-    assert [asyncio.run(collects(*case)) for case in cases] == [False, True, False, True]
-    assert gc.get_threshold() == usual
-
-
-def test_a_large_heap_is_not_collected_while_streams_run_unless_memory_is_nearly_full(monkeypatch):
-    async def collects(has_streams, peak_kb):
-        monkeypatch.setattr("sys.getallocatedblocks", lambda: 230_000)
-        monkeypatch.setattr("resource.getrusage", lambda _: SimpleNamespace(ru_maxrss=peak_kb))
-        with collecting_by_growth(lambda: False, lambda: has_streams):
-            monkeypatch.setattr("sys.getallocatedblocks", lambda: 1_000_000)
-            before = gc.get_stats()[2]["collections"]
-            gc.collect(0)
-            await asyncio.sleep(0)
-            return gc.get_stats()[2]["collections"] > before
-
-    cases = (True, 120_000), (False, 120_000), (True, 380_000)
-    assert [asyncio.run(collects(*case)) for case in cases] == [False, True, True]
 
 
 def test_a_relay_with_work_left_is_polled_once_in_a_turn_of_the_loop_however_many_inputs_come(tmp_path, monkeypatch):

@@ -5,6 +5,7 @@ import json
 import select
 import socket
 from contextlib import ExitStack, suppress
+from http.client import HTTPResponse
 
 import aiohttp
 import pytest
@@ -46,6 +47,31 @@ def test_the_oldest_of_many_long_heads_that_never_end_is_cut_off(home):
             tcp.recv(12)
             with suppress(OSError):
                 tcp.sendall(STATUS + b"".join(b"h%d: %b\r\n" % (n, b"x" * 8000) for n in range(120)))
+        first.register(callers[0], select.POLLRDHUP)
+        assert first.poll(15_000)
+
+
+@pytest.mark.parametrize(("count", "answer"), [(2, b"HTTP/1.1 200"), (3, b""), (100, b"")])
+def test_the_limit_on_headers_holds_for_a_connections_later_requests_too(home, count, answer):
+    with ExitStack() as stack, HTTPResponse(tcp := connect(stack, home)) as first:
+        tcp.sendall(STATUS + b"\r\n")
+        first.begin(), first.read()
+        received = b""
+        with suppress(ConnectionError):
+            tcp.sendall(STATUS + b"".join(b"h%d: %b\r\n" % (n, b"x" * 8000) for n in range(count)) + b"\r\n")
+            received = tcp.recv(12)
+        assert received == answer
+
+
+def test_long_heads_that_wait_behind_a_follower_count_as_unfinished(home):
+    follow = b"GET /v1/streams/followed/grants HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n"
+    home.start_stream("followed")
+    with ExitStack() as stack:
+        callers, first = [connect(stack, home) for _ in range(1000)], select.poll()
+        for tcp in callers:
+            tcp.sendall(STATUS + b"\r\n")
+            tcp.recv(12)
+            tcp.sendall(follow + STATUS + b"".join(b"h%d: %b\r\n" % (n, b"x" * 8000) for n in range(5)))
         first.register(callers[0], select.POLLRDHUP)
         assert first.poll(15_000)
 

@@ -56,7 +56,7 @@ class WatchedRelay(Relay):
         sessions = self.sessions(partial=self.ready) or []
         status = self.status()
         assert "malformed" not in status.dropped, f"{self.name} cannot read what a neighbour wrote"
-        msgspec.json.encode([status, sessions, self.is_behind, self.is_starved, self.price_total, self.has_streams])
+        msgspec.json.encode([status, sessions, self.is_behind, self.is_starved, self.price_total])
         for name in [*(session.stream.name for session in sessions), *self.in_doubt]:
             msgspec.json.encode([self.session(name), self.stream(name), self.suspected_since(name)])
             msgspec.json.encode(self.ended_s(self._clock.now, name))
