@@ -42,7 +42,7 @@ async def start_and_close(client, name):
 
 
 def test_thousands_that_are_closed_at_once_are_stopped_before_their_client_closes(monkeypatch):
-    monkeypatch.setattr("airfare.client.sender.PARTING_S", 0.2)
+    monkeypatch.setattr("airfare.client.sending.PARTING_S", 0.2)
 
     async def run():
         async with SlowHome() as client:
@@ -53,7 +53,7 @@ def test_thousands_that_are_closed_at_once_are_stopped_before_their_client_close
 
 
 def test_a_stop_goes_on_after_its_sender_has_left(monkeypatch):
-    monkeypatch.setattr("airfare.client.sender.PARTING_S", 0.01)
+    monkeypatch.setattr("airfare.client.sending.PARTING_S", 0.01)
 
     async def run():
         async with SlowHome(away_s=0.5) as client:
@@ -64,7 +64,7 @@ def test_a_stop_goes_on_after_its_sender_has_left(monkeypatch):
 
 
 def test_a_closing_client_waits_longer_for_a_silent_home_while_some_stops_have_yet_to_be_sent(monkeypatch):
-    monkeypatch.setattr("airfare.client.sender.PARTING_S", 0.01)
+    monkeypatch.setattr("airfare.client.sending.PARTING_S", 0.01)
     monkeypatch.setattr("airfare.client.partings.PARTING_S", 1.5)
 
     async def run():
@@ -76,7 +76,7 @@ def test_a_closing_client_waits_longer_for_a_silent_home_while_some_stops_have_y
 
 
 def test_a_closing_client_waits_for_a_home_that_is_too_busy_to_answer_any_of_its_hundreds_of_stops(monkeypatch):
-    for name in "sender.PARTING_S", "partings.PARTING_S", "partings.QUEUED_S":
+    for name in "sending.PARTING_S", "partings.PARTING_S", "partings.QUEUED_S":
         monkeypatch.setattr(f"airfare.client.{name}", 0.05)
 
     async def run():
@@ -100,7 +100,7 @@ def test_a_closing_client_does_not_wait_long_for_a_home_that_is_down(monkeypatch
 
 @in_a_loop
 async def test_a_closing_client_waits_for_a_single_stop_while_the_home_says_to_ask_again(monkeypatch):
-    for name in "sender.PARTING_S", "partings.PARTING_S":
+    for name in "sending.PARTING_S", "partings.PARTING_S":
         monkeypatch.setattr(f"airfare.client.{name}", 0.05)
     home = Home()
     home.fails_stops = True

@@ -141,7 +141,7 @@ def test_a_refusal_is_raised_with_its_cause():
 
 
 def test_with_retry_a_refusal_leads_to_another_start_under_the_same_name(monkeypatch):
-    monkeypatch.setattr("airfare.client.sender.FIRST_BACKOFF_S", 0.01)
+    monkeypatch.setattr("airfare.client.sending.FIRST_BACKOFF_S", 0.01)
     grants, asked = seen([Reply(Result.REFUSED), ok(1)], [[grant(2), grant(3, state=State.STOPPED)]], retry=True)
     assert [name for _, name in asked] == ["news", "news"]
     assert [state for _, state, _ in grants] == ["active", "stopped"]
@@ -348,7 +348,7 @@ def test_a_send_that_is_given_up_after_a_refusal_stops_nothing(monkeypatch):
                 await anext(send(client, NEWS, retry=True))
             return asked
 
-    monkeypatch.setattr("airfare.client.sender.uniform", cancelled)  # as its backoff begins
+    monkeypatch.setattr("airfare.client.sending.uniform", cancelled)  # as its backoff begins
     assert asyncio.run(run()) == [("PUT", "news")]
 
 

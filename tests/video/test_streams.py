@@ -169,7 +169,7 @@ async def test_while_a_relay_that_shapes_is_down_a_new_viewer_gets_no_video(titl
 @in_a_loop
 async def test_a_viewer_who_comes_just_after_a_relay_that_shapes_has_died_gets_no_video(title, monkeypatch):
     monkeypatch.setattr("airfare_video.viewers.bookings.CHECK_RELAY_EVERY_S", 600)
-    monkeypatch.setattr("airfare.client.sender.PARTING_S", 0.1)
+    monkeypatch.setattr("airfare.client.sending.PARTING_S", 0.1)
     home = Home()
     home.shapes = True
     async with (

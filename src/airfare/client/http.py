@@ -17,6 +17,7 @@ import msgspec
 from yarl import URL
 
 from airfare.client.caps import CapOrder
+from airfare.client.doubts import Doubts
 from airfare.client.errors import (
     ATTEMPT_S,
     BadGateway,
@@ -36,7 +37,7 @@ from airfare.model.gate import GateReport
 from airfare.model.households import HouseholdAnswer, ListedHousehold
 from airfare.model.ladder import Kbps
 from airfare.model.status import Problem, RelayStatus, SessionStatus, SettingsStatus
-from airfare.model.stream import BUSY, Reply, Result, Stream
+from airfare.model.stream import BUSY, Reply, Result, Stream, is_own_number
 
 CLOSING_S = 0.1  # for a WebSocket's closing handshake, which a silent home never finishes
 REPLY_STATUSES = (200, 404, 409, 410, 422, 428)
@@ -78,6 +79,7 @@ class Client:
         """The one connection on which all of this client's senders follow their streams."""
         self.followers: dict[str, Follower] = {}
         """Those of the senders that are following now. A cap or a stop of such a stream shows its receipt."""
+        self.doubts = Doubts(partial(self._try, "GET", "/v1/status", RelayStatus, None))
         self.on_close: set[Callable[[], object]] = set()
         """Each is called as the client begins to close, when it can still `stop_soon`."""
         self._is_closing = False
@@ -136,6 +138,22 @@ class Client:
                 return reply
         # An overtaken cap changes nothing under an own number, but its caller learns whether it was valid.
         return await self._retry(partial(attempt, f"0,{own_number or 1}"))
+
+    async def lower_cap(self, name: str, kbps: Kbps) -> Reply:
+        """Caps a stream, unless an operator has capped it lower.
+
+        It reads the present cap after it has taken its number, so any cap that comes meanwhile wins.
+        """
+        path = _stream_path(name)
+
+        async def attempt(number: str) -> Reply:
+            if number != "new":
+                found = await self._try("GET", path, SessionStatus, None)
+                if found.cap and found.cap <= kbps and found.cap_number and not is_own_number(found.cap_number):
+                    return Reply(Result.OK, found.grant)
+            return await self._try("PUT", f"{path}/cap{_query(number=number)}", Reply, {"kbps": kbps})
+
+        return await self._retry(self._numbered(attempt))
 
     async def stop(self, name: str, *, asker: int | None = None, receipt: str | None = None) -> Reply:
         """With a `receipt`, it stops only that one's stream. For `asker`, see `stop_soon`."""

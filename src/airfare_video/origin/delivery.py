@@ -206,7 +206,7 @@ def _about(ask: Ask, viewer: Viewer) -> dict[str, str]:
     if not (household.is_shaped or household.reservation.is_unlimited):  # dash.js ignores an entry that has no name.
         headers["CMSD-Dynamic"] = f'"airfare";mb={viewer.bid.media_kbps[household.rendition(viewer)]}'
     if booking := household.reservation.booking:
-        headers["Airfare-Stream"] = booking.stream.name
+        headers["Airfare-Stream"] = booking.name
     return headers
 
 

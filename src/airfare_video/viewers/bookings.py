@@ -20,7 +20,7 @@ from airfare_video.viewers.booking import (
     Status,
     Terms,
 )
-from airfare_video.viewers.interventions import Interventions, Names, Recipient, Viewing, asker_of
+from airfare_video.viewers.interventions import Interventions, Names, Recipient, Viewing, asker_of, original_of
 
 log = logging.getLogger(__name__)
 
@@ -148,7 +148,8 @@ class Bookings:
                 break
             await asyncio.sleep(CHECK_RELAY_EVERY_S)
         known = {booking.stream.name for booking in self._running.values()} | self._last_looks.keys()
-        sessions = [each for each in sessions if self._names.parse(each.stream.name) and each.stream.name not in known]
+        sessions = [each for each in sessions if self._names.parse(each.stream.name)]
+        sessions = [each for each in sessions if known.isdisjoint((each.stream.name, original_of(each.stream.name)))]
         for session in sorted(sessions, key=lambda each: each.stream.name.rpartition("-")[2], reverse=True):
             self._interventions.note(session)
         self._interventions.forget_old({booking.recipient for booking in self._running.values()})
@@ -231,7 +232,7 @@ class Bookings:
 
     def _on_ended(self, task: "asyncio.Task[None]") -> None:
         if (booking := self._running.pop(task)).was_admitted:
-            self._look_last(booking.stream.name)
+            self._look_last(booking.name)
 
     async def close(self) -> None:
         for booking in self._running.values():

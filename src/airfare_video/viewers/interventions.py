@@ -19,9 +19,10 @@ from dataclasses import dataclass, field
 from ipaddress import ip_address
 from typing import NamedTuple
 
+from airfare.client.sending import SUCCESSOR_MARK
 from airfare.model.ladder import Kbps, Ladder
 from airfare.model.status import SessionStatus
-from airfare.model.stream import Grant, Stream, is_own_number
+from airfare.model.stream import Stream, is_operators_stop, is_own_number
 from airfare_video.memory import Memory
 
 LEAST_RANK = 2**32
@@ -38,6 +39,7 @@ class Names:
     def __init__(self, origin: str) -> None:
         prefix = f"video-{hashlib.sha256((origin or secrets.token_hex()).encode()).hexdigest()[:16]}-"
         rest = "[0-9a-f]{8}-(?P<serial>[0-9a-f]{12})(?P<afresh>n?)(?P<after_stop>s?)"
+        rest += f"({SUCCESSOR_MARK}[0-9a-f]+)?"
         self.parse = re.compile(prefix + rest).fullmatch
         self.of_this_run = prefix + secrets.token_hex(4)
         self.serial = max(LEAST_RANK, time.time_ns() // 10**6)  # the highest so far, of any run that is known
@@ -50,11 +52,12 @@ class Names:
 
 def asker_of(name: str) -> int:
     """Any run of the origin can work it out, and so stop a stream without passing for an operator."""
-    return int.from_bytes(hashlib.sha256(name.encode()).digest()[:6])
+    return int.from_bytes(hashlib.sha256(original_of(name).encode()).digest()[:6])
 
 
-def is_operators_stop(grant: Grant) -> bool:
-    return grant.state.final and grant.cause is None and not grant.by_asker
+def original_of(name: str) -> str:
+    """The name of the stream that this one is a successor of, or else its own."""
+    return name.partition(SUCCESSOR_MARK)[0]
 
 
 class Recipient(NamedTuple):
@@ -134,7 +137,7 @@ class Interventions:
             return
         its, serial = self[Recipient.of(session.stream)], int(name["serial"], 16)
         self._names.serial = max(self._names.serial, serial)
-        viewing = self._memory.get(session.stream.name, Viewing) or Viewing()
+        viewing = self._memory.get(original_of(session.stream.name), Viewing) or Viewing()
         if serial > its.earlier_serial and not session.stream.name.startswith(self._names.of_this_run):
             its.earlier_ladder, its.earlier_serial = session.stream.ladder, serial
             its.earlier_viewing, its.earlier_asked_at = viewing, session.stream.asked_at

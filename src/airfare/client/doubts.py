@@ -1,0 +1,29 @@
+"""Tells which streams a home can say nothing about until a replica is back. One request serves all who ask."""
+
+import asyncio
+import math
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from time import monotonic
+
+from airfare.client.errors import ClientError
+from airfare.model.status import RelayStatus
+
+FRESH_S = 1.0
+
+
+class Doubts:
+    def __init__(self, read_status: Callable[[], Awaitable[RelayStatus]]) -> None:
+        self._read_status, self._reading = read_status, asyncio.Lock()
+        self._names: frozenset[str] = frozenset()
+        self._read_at = -math.inf
+
+    async def include(self, name: str) -> bool:
+        """Whether the home has just said that the stream is in doubt. Then no disk within its reach has a stop."""
+        async with self._reading:
+            if monotonic() > self._read_at + FRESH_S:
+                self._names = frozenset()
+                with suppress(ClientError):
+                    self._names = frozenset((await self._read_status()).in_doubt)
+                self._read_at = monotonic()
+            return name in self._names
