@@ -24,6 +24,7 @@ class FrameKind(IntEnum):
     QUESTION = 4
     HEARSAY = 5
     GREETING = 6  # a beacon that crosses plain routers
+    REPORT = 7  # of the streams' packets that its sender has sent to its receiver
 
 
 class Frame(Struct, frozen=True):

@@ -167,6 +167,10 @@ class Marks:
             await asyncio.sleep(0.05)
 
 
+def wall(namespace, hook, rule, kind="filter"):
+    namespace.feed("nft -f -", [f"table inet wall {{ chain c {{ type {kind} hook {hook}; {rule}; }}; }}"])
+
+
 def udp_socket(namespace, address):
     with namespace.entered():
         return socket.socket(

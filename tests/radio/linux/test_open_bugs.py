@@ -24,7 +24,6 @@ from airfare.radio.linux.shaping.limits import Limits
 from airfare.radio.linux.shaping.throttle import Throttle
 from tests.gate.test_firewall import send_ten
 from tests.radio.linux.roofs import at_the_top, udp_socket
-from tests.radio.linux.test_drops import wall
 from tests.radio.linux.test_enforcer import LADDER, PORT, V4, applied, bench, matched
 from tests.radio.linux.test_lending import FIRST, HUNGRY, LAST, borrower, ceilings
 
@@ -110,23 +109,6 @@ def test_an_ipv6_sender_behind_a_router_has_its_grant_to_itself():
 @open_bug("such a proxy looks like the sender")
 def test_a_start_through_a_proxy_that_names_no_client_is_not_tied_to_the_proxys_packets():
     assert all(flow.entrance != THIS_MACHINE for flow in granted_flows(V4, "127.0.0.1", b""))
-
-
-@pytest.mark.realtime
-@open_bug("its packets have no mark until they have passed the firewall")
-def test_a_home_notices_that_its_firewall_drops_a_stream_with_a_match(bench):
-    async def story(enforcer):
-        enforcer.resume([matched("film", 4000, protocol="udp", destination_port=PORT)])
-        await applied(enforcer)
-        with udp_socket(bench.here, V4) as out:
-            for _ in range(10):
-                with contextlib.suppress(PermissionError):
-                    out.sendto(bytes(1200), (V4, PORT))
-        await enforcer.drops.read()
-        assert enforcer.drops
-
-    wall(bench.here, "output priority 0", f"udp dport {PORT} drop")
-    bench.run(story)
 
 
 @pytest.mark.realtime

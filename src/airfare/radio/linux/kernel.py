@@ -51,7 +51,7 @@ _UNICAST, _LOCAL = 1, 2
 _DISCARDING = 6, 7, 8  # blackhole, unreachable, prohibit
 _WHOLE_ENTRY = 0x2000  # RTM_F_FIB_MATCH
 _PATH = struct.Struct("=HBxi")  # one of a multipath route's: length, flags, interface
-_DEAD = 1
+_DEAD, _LINK_DOWN = 1, 16
 _NEXTHOP_BYTES = 8
 _OBJECT_ID, _OBJECT_GROUP, _OBJECT_INTERFACE, _OBJECT_GATEWAY = 1, 2, 5, 6
 _GROUP_MEMBER = struct.Struct("=I4x")
@@ -95,6 +95,7 @@ class TableEntry(Struct, frozen=True):
     ways: tuple[KernelRoute, ...]  # several for a multipath route. It may have none if it names a nexthop object
     nexthop: int = 0  # that object's id
     source: Network | None = None  # of a source-specific route, which only IPv6 has
+    is_unplugged: bool = False  # Its interface has no carrier, yet the kernel goes on using it.
 
     @property
     def is_default(self) -> bool:
@@ -315,13 +316,14 @@ def _kind(link: Attributes) -> bytes | None:
 
 
 def _parse_entry(reply: bytes) -> TableEntry | None:
-    _, _, source_length, _, protocol, kind, _ = _ROUTE.unpack_from(reply)
+    _, _, source_length, _, protocol, kind, flags = _ROUTE.unpack_from(reply)
     if kind not in (_UNICAST, _LOCAL):
         return None
     found = attributes(reply[_ROUTE.size :])
     ways = (HERE,) if kind == _LOCAL else tuple(_ways(found))
     source = ip_network((found[_FROM], source_length), strict=False) if source_length and _FROM in found else None
-    return TableEntry(_prefix(reply, found), protocol, ways, number(found, _NEXTHOP_ID), source)
+    nexthop, is_unplugged = number(found, _NEXTHOP_ID), bool(flags & _LINK_DOWN)
+    return TableEntry(_prefix(reply, found), protocol, ways, nexthop, source, is_unplugged)
 
 
 _parse_answer = lru_cache(256)(_parse_entry)  # Many streams take the same route.

@@ -7,7 +7,7 @@ from ipaddress import ip_address
 import pytest
 
 from airfare.radio.linux.netlink import ROUTE, Netlink
-from airfare.radio.linux.plain.presence import probe
+from airfare.radio.linux.presence import probe
 from tests.radio.linux.roofs import wait
 
 pytestmark = pytest.mark.realtime

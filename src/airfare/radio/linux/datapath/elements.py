@@ -4,6 +4,7 @@ See linux/netfilter/nf_tables.h. The numbers of nftables' own attributes are big
 """
 
 import socket
+import struct
 import sys
 from collections.abc import Callable, Sequence
 from functools import cache, partial
@@ -20,6 +21,8 @@ _VERDICTS = {"drop": 0, "accept": 1, "continue": -1, "jump": -3, "goto": -4, "re
 _PROTOCOLS = {"tcp": socket.IPPROTO_TCP, "udp": socket.IPPROTO_UDP}
 _FAMILIES = {"ipv4": socket.AF_INET, "ipv6": socket.AF_INET6}
 _NAME_BYTES = 16
+_VALUES_LENGTH, _COUNTS = struct.Struct("=4xH"), struct.Struct(">Q4xQ")  # the first of an element, and the last
+_ONLY_A_COUNTER = attribute(_EXPRESSION, text(1, "counter") + attribute(2, attribute(1, bytes(8)) * 2))[: -_COUNTS.size]
 
 
 def _class_id(word: str) -> bytes:
@@ -92,6 +95,11 @@ encoder_for = cache(Encoder)
 
 
 def parse_element(packed: bytes) -> Element:
+    """Thousands of counters are read each second, so an element with only a key and a counter has a short cut."""
+    key_end = 4 + _VALUES_LENGTH.unpack_from(packed)[0]
+    if packed[key_end + -key_end % 4 : -_COUNTS.size] == _ONLY_A_COUNTER:
+        byte_count, packets = _COUNTS.unpack_from(packed, len(packed) - _COUNTS.size)
+        return Element(packed[8:key_end], b"", packets, byte_count)
     found = attributes(packed)
     key = attributes(found[_KEY])[_VALUE]
     value = attributes(found[_DATA]).get(_VALUE, b"") if _DATA in found else b""

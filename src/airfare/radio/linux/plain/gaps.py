@@ -90,7 +90,7 @@ class Gaps:
             if interface.index in exits and (says := interface.says()):
                 self._exits[to] = interface
                 greeting = self.greetings.greeting(now, replace(says, addresses=self._packed_addresses()), to, echo)
-                self._transmit(to, FrameKind.GREETING, greeting)
+                self.transmit(to, FrameKind.GREETING, greeting)
                 return
 
     def hear(self, now: float, source: Address, payload: bytes) -> bool:
@@ -109,9 +109,9 @@ class Gaps:
     def send(self, send: Send) -> None:
         for name in send.to:
             if relay := self.greetings.relays.get(name):
-                self._transmit(relay.address, FrameKind.CONTROL, send.datagram)
+                self.transmit(relay.address, FrameKind.CONTROL, send.datagram)
 
-    def _transmit(self, to: Address, kind: FrameKind, payload: bytes) -> None:
+    def transmit(self, to: Address, kind: FrameKind, payload: bytes) -> None:
         interface = self._exits.get(to)
         if interface and interface.index and (source := self.own_addresses.get((interface, to.version))):
             self._wire.send_across(interface.index, source, to, Frame(kind, None, payload))

@@ -49,6 +49,10 @@ class Greetings:
     def relay_at(self, address: Address) -> FarRelay | None:
         return self.relays.get(self._names.get(address.packed, ""))
 
+    def has_sent(self, token: bytes) -> bool:
+        """Within `HEARING_S`."""
+        return token in self._tokens
+
     def alive(self, now: float) -> frozenset[str]:
         return frozenset(name for name, each in self.relays.items() if now - each.proven_at < ALIVE_S)
 

@@ -25,10 +25,10 @@ from airfare.radio.linux.netlink import ROUTE
 from airfare.radio.linux.plain.gaps import Gaps
 from airfare.radio.linux.plain.link import FenceOrder, PlainLink, SentBytes
 from airfare.radio.linux.plain.pings import Echoer, Interceptor, Pinger
-from airfare.radio.linux.plain.presence import probe
 from airfare.radio.linux.plain.scout import FORGET_S, MAX_TARGETS, UNSURE_S, Scout
 from airfare.radio.linux.plain.targets import Target
 from airfare.radio.linux.prefixes import MeshPrefixes
+from airfare.radio.linux.presence import probe
 from airfare.radio.linux.selectors import middle
 from airfare.radio.neighbourhood import TICK_S
 from airfare.radio.settings import PlainLinkSettings
@@ -149,6 +149,12 @@ class PlainLinks:
                 link, plain.is_stale = replace(link, limit_kbps=plain.limit_kbps, brake_kbps=plain.brake_kbps), False
             links[name] = replace(link, is_gap=name in far, is_tail=name not in far)
         return links
+
+    def silent_viewers(self, now: float) -> set[Address]:
+        """Those in tails that have stopped answering pings. If their first router has too, it may block pings."""
+        routers = self._scout.routers
+        in_doubt = (each for each in self._scout.destinations.values() if each.is_in_doubt(now))
+        return {each.address for each in in_doubt if not routers.get(each.way, each).answers_no_ping(now)}
 
     def inlets(self) -> list[Inlet]:
         """Plain routers pass on whatever their households have marked, so none of these is trusted."""

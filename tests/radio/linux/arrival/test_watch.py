@@ -1,0 +1,195 @@
+"""Real relays: a stream stalls while its packets do not arrive, and only then."""
+
+import asyncio
+import contextlib
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from airfare.client import Sender
+from airfare.model.stream import State
+from tests.radio.linux.plain.chains import chain, household, start_relays, stays
+from tests.radio.linux.roofs import LADDER, PATIENCE_S, PORT, start, stream, udp_socket, wall
+from tests.radio.linux.traffic import until
+
+pytestmark = pytest.mark.realtime
+
+
+@pytest.mark.parametrize(
+    ("relay", "hook"),
+    [
+        ("a", "prerouting"),
+        ("a", "forward"),
+        ("b", "prerouting"),
+        ("b", "forward"),
+        ("b", "postrouting"),
+        ("c", "input"),
+    ],
+)
+def test_a_stream_stalls_for_as_long_as_a_firewall_on_its_path_drops_its_packets(roofs, relay, hook):
+    roofs.wire("a", "b"), roofs.wire("b", "c"), roofs.route("abc")
+    camera, address = roofs.household("a", "10.64.1.0/24")
+    roofs.start()
+    traffic = roofs.traffic(camera, roofs["c"].namespace, roofs["c"].v4)
+
+    async def story(client):
+        async with Sender(client, "news") as sender:
+            await start(sender, replace(stream("news", roofs["c"].v4), source=address))
+            wall(roofs[relay].namespace, f"{hook} priority 0", f"udp dport {PORT} drop")
+
+            def has_stalled_there():
+                traffic.send(0)
+                cause = sender.grant.cause
+                return sender.grant.state is State.STALLED and cause and cause.dead_end and cause.relay == relay
+
+            await until(has_stalled_there, "the stall", PATIENCE_S)
+            roofs.namespace().feed("nft -f -", [roofs[relay].namespace.run("nft list ruleset")])
+            roofs[relay].namespace.run("nft delete table inet wall")
+            await until(lambda: sender.grant.state is State.ACTIVE, "it to resume", PATIENCE_S)
+
+    roofs.play("a", story)
+
+
+class Row:
+    """A camera at the first of three rooftops sends its base layer, while it may, to a viewer behind the last."""
+
+    def __init__(self, roofs, relays="ABC", observer=None):
+        self.roofs = roofs
+        chain(roofs, relays)
+        self.camera, self.source = household(roofs, "cba", 1)
+        self.viewer, self.address = household(roofs, "abc", 7)
+        if observer:
+            roofs.observe(observer)
+        start_relays(roofs, relays)
+        self.traffic = roofs.traffic(self.camera, self.viewer, self.address)
+        self.is_sending = True
+
+    def play(self, story):
+        async def whole_story(client):
+            async with Sender(client, "news") as self.sender:
+                await start(self.sender, replace(stream("news", self.address, LADDER[:1]), source=self.source))
+                playing = asyncio.create_task(
+                    self.traffic.play(LADDER, lambda: self.is_sending * self.sender.grant.kbps)
+                )
+                await self.arrives()
+                await story()
+                playing.cancel()
+
+        self.roofs.play("a", whole_story)
+
+    async def arrives(self):
+        before = len(self.traffic.arrivals())
+        await until(lambda: len(self.traffic.arrivals()) > before + 100, "packets to arrive")
+
+    async def stalls_at(self, relay):
+        def has_stalled():
+            grant = self.sender.grant
+            return grant.state is State.STALLED and grant.cause and grant.cause.dead_end and grant.cause.relay == relay
+
+        began = time.monotonic()
+        await until(has_stalled, "the stall")
+        print(f"it stalled after {time.monotonic() - began:.1f} s")
+
+    async def is_never_lost(self, seconds):
+        """A busy machine can stall a stream too, but not for a dead end."""
+        await stays(lambda: not ((cause := self.sender.grant.cause) and cause.dead_end), seconds)
+
+
+@pytest.mark.parametrize(("relays", "observer"), [("ABC", "b"), ("AbC", None)], ids=["an observer", "a plain router"])
+def test_a_stream_that_is_dropped_between_two_relays_that_count_stalls_at_the_second(roofs, relays, observer):
+    async def story():
+        wall(roofs["b"].namespace, "forward priority 0", f"udp dport {PORT} drop")
+        await row.stalls_at("c")
+        roofs["b"].namespace.run("nft delete table inet wall")
+        await row.arrives()
+
+    (row := Row(roofs, relays, observer)).play(story)
+
+
+def test_a_stream_that_is_dropped_early_after_a_home_that_only_observes_stalls(roofs):
+    async def story():
+        wall(roofs["b"].namespace, "prerouting priority raw", f"udp dport {PORT} drop")
+        await row.stalls_at("b")
+
+    (row := Row(roofs, observer="a")).play(story)
+
+
+def test_a_stream_that_the_reverse_path_filter_drops_stalls(roofs):
+    async def story():
+        roofs["b"].namespace.set("ipv4/conf/all/rp_filter", 2)
+        roofs["b"].namespace.run("ip route del 10.64.1.0/24")
+        await row.stalls_at("b")
+        roofs.route("ba", "10.64.1.0/24")
+        await row.arrives()
+
+    (row := Row(roofs)).play(story)
+
+
+def test_a_stream_stalls_while_its_next_hops_arp_entry_has_a_former_mac_address(roofs):
+    async def story():
+        entry = f"{roofs['b'].v4} dev to-b"
+        roofs["a"].namespace.run(f"ip neigh replace {entry} lladdr 02:00:00:00:00:99 nud reachable")
+        await row.stalls_at("b")
+        roofs["a"].namespace.run(f"ip neigh del {entry}")
+        await row.arrives()
+
+    (row := Row(roofs)).play(story)
+
+
+def test_a_stream_stalls_while_its_viewer_is_gone_from_a_lan_that_keeps_its_carrier(roofs):
+    async def story():
+        row.viewer.run("tc qdisc replace dev eth0 root pfifo limit 0")
+        await row.stalls_at("c")
+        await stays(lambda: row.sender.grant.state is State.STALLED, 10)
+        row.viewer.run("tc qdisc delete dev eth0 root")
+        await row.arrives()
+
+    (row := Row(roofs)).play(story)
+
+
+def test_a_viewer_that_drops_all_but_its_stream_is_served_and_so_is_one_that_sleeps_while_nothing_is_sent(roofs):
+    async def story():
+        wall(row.viewer, "input priority 0", f"udp dport {PORT} accept; drop")
+        await row.is_never_lost(8)
+        row.is_sending = False
+        await asyncio.sleep(3)
+        row.viewer.run("tc qdisc replace dev eth0 root pfifo limit 0")
+        await row.is_never_lost(12)
+
+    (row := Row(roofs)).play(story)
+
+
+def test_a_stream_runs_on_across_a_hop_that_loses_half_of_its_packets_while_it_starts_and_stops(roofs):
+    async def story():
+        wall(roofs["b"].namespace, "prerouting priority -500", f"udp dport {PORT} numgen random mod 2 0 drop")
+        for seconds in 1, 2, 1, 1, 3, 1, 2, 2:
+            row.is_sending = not row.is_sending
+            await row.is_never_lost(seconds)
+
+    (row := Row(roofs)).play(story)
+
+
+def test_a_stream_stalls_while_a_router_deep_in_its_tail_drops_everything_in_silence(roofs):
+    async def story():
+        wall(roofs["c"].namespace, "prerouting priority 0", "drop")
+        await row.stalls_at("a")
+        await stays(lambda: row.sender.grant.state is State.STALLED, 10)
+        roofs["c"].namespace.run("nft delete table inet wall")
+        await row.arrives()
+
+    (row := Row(roofs, "Abc")).play(story)
+
+
+@pytest.mark.parametrize("evidence", ["returning packets", "nothing is sent"])
+def test_a_stream_runs_on_when_a_router_deep_in_its_tail_begins_to_drop_only_pings(roofs, evidence):
+    async def story():
+        wall(roofs["c"].namespace, "prerouting priority 0", "icmp type echo-request drop")
+        row.is_sending = evidence == "returning packets"
+        with udp_socket(row.viewer, row.source) as out:
+            for _ in range(16):
+                with contextlib.suppress(OSError):
+                    row.is_sending and out.sendto(b"a receiver's report", (row.source, PORT + 1))
+                await row.is_never_lost(1)
+
+    (row := Row(roofs, "Abc")).play(story)
