@@ -43,7 +43,7 @@ def plan(
     mesh = read_map(map_file, Stated(gateways or (), links, radio_mbps))
     guesses = []
     if viewers is None:
-        viewers = min(round(VIEWERS_PER_ROOF * len(mesh.roofs)), MOST_VIEWERS)
+        viewers = min(round(VIEWERS_PER_ROOF * (len(mesh.roofs) + len(mesh.cut_off))), MOST_VIEWERS)
         guesses.append(f"{GUESSED_VIEWERS}: {viewers:,}.")
     if uplink_mbps is None:
         guesses.append(f"{GUESSED_UPLINKS}.")

@@ -53,6 +53,13 @@ class Mesh:
     hops: list[Hop]
     notes: tuple[str, ...] = ()  # what was left out of its map, or guessed
     is_imported: bool = False
+    cut_off: tuple[Roof, ...] = ()  # with no working route to a gateway. They are not among `roofs`
+
+    @property
+    def connected_share(self) -> float:
+        """The share of the households that have a route to a gateway, not counting those at the gateways."""
+        connected = sum(roof.households for roof in self.roofs.values() if not roof.gateway)
+        return connected / (connected + sum(roof.households for roof in self.cut_off)) if self.cut_off else 1
 
 
 def airtime_cost(mbps: float) -> int:

@@ -88,11 +88,19 @@ def _comparison(mesh: Mesh, found: Forecast) -> Section:
     outcomes = {"no shaping": found.unshaped, "an ideal gateway shaper": found.shaped, "airfare": found.airfare}
     if found.upgrades:
         outcomes[f"airfare, with {_count(len(found.upgrades), 'link')} upgraded"] = found.upgraded
+    outcomes = {name: outcome.with_those_cut_off(mesh.connected_share) for name, outcome in outcomes.items()}
+    viewers = _count(found.evening.viewers, "viewer") + " at once" + ", besides those cut off" * bool(mesh.cut_off)
     scale = (
-        f"With {_count(found.evening.viewers, 'viewer')} at once. Quality is {QUALITY[0]:.0f} at 0.5 Mbps and "
+        f"With {viewers}. Quality is {QUALITY[0]:.0f} at 0.5 Mbps and "
         f"{QUALITY[-1]:.0f} at 8 Mbps, and buffering counts as 0. A viewer is served if the video never buffers."
     )
     paragraphs = [_verdict(found)]
+    if mesh.cut_off:
+        paragraphs[:1] = [
+            f"{_cut_off_words(mesh)} Repair their links first, or name their gateways with --gateway. "
+            f"They have {1 - mesh.connected_share:.1%} of the households, whose viewers count as 0 in the table.",
+            f"For the other roofs: {paragraphs[0]}",
+        ]
     if found.uplink_share > 0.5:
         paragraphs.append("The internet uplink is the main bottleneck, so upgrade that first.")
     elif found.airfare.served < MOST_SERVED:
@@ -114,7 +122,8 @@ def _upgrades(mesh: Mesh, found: Forecast) -> Section:
     for rank, upgrade in enumerate(found.upgrades, 1):
         link = found.evening.air.links[upgrade.link]
         ends = f"{name_of(mesh, link.a)} - {name_of(mesh, link.b)}"
-        rows.append([str(rank), ends, f"{link.mbps[0][1]:g}", f"{upgrade.viewers:.1f}", f"{upgrade.gain:+z.2f}"])
+        gain = upgrade.gain * mesh.connected_share
+        rows.append([str(rank), ends, f"{link.mbps[0][1]:g}", f"{upgrade.viewers:.1f}", f"{gain:+z.2f}"])
     return Section(title, ["Each gain is in mean quality, from doubling that link's speed after those above it."], rows)
 
 
@@ -140,13 +149,19 @@ def relay_marks(found: Forecast) -> dict[str, str]:
 
 
 def _reach(mesh: Mesh, found: Forecast) -> Section:
-    reach = f"Every roof is within {MAX_HOPS} hops of its gateway, so none is out of reach."
+    faults = [_cut_off_words(mesh)] if mesh.cut_off else []
     if far := roofs_out_of_reach(mesh):
-        reach = (
+        faults.append(
             f"Out of reach: {_count(len(far), 'roof')} over {MAX_HOPS} hops from a gateway ({_some(mesh, far)}). "
             "Their video still plays, but airfare cannot manage the last hops, so this forecast flatters them."
         )
-    return Section("Reach", [reach])
+    all_is_well = f"Every roof is within {MAX_HOPS} hops of its gateway, so none is out of reach."
+    return Section("Reach", faults or [all_is_well])
+
+
+def _cut_off_words(mesh: Mesh) -> str:
+    names = _first_few([printable(roof.label) for roof in mesh.cut_off])
+    return f"Cut off: {_count(len(mesh.cut_off), 'roof')} with no working route to a gateway ({names})."
 
 
 def _count(number: int, noun: str) -> str:
@@ -154,5 +169,9 @@ def _count(number: int, noun: str) -> str:
 
 
 def _some(mesh: Mesh, roofs: Sequence[str]) -> str:
-    rest = f" and {len(roofs) - LISTED:,} more" if len(roofs) > LISTED else ""
-    return ", ".join(name_of(mesh, roof) for roof in roofs[:LISTED]) + rest
+    return _first_few([name_of(mesh, roof) for roof in roofs])
+
+
+def _first_few(names: Sequence[str]) -> str:
+    rest = f" and {len(names) - LISTED:,} more" if len(names) > LISTED else ""
+    return ", ".join(names[:LISTED]) + rest

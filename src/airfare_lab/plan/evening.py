@@ -92,7 +92,10 @@ class Evening:
 
 
 def draw_evening(mesh: Mesh, viewers: int, channels: int, uplink_mbps: float | None, seed: int) -> Evening:
-    """Viewers sit where the households are, and watch through their nearest gateway."""
+    """Viewers sit where the households are, and watch through their nearest gateway.
+
+    The sample leaves out the share of `viewers` that sit at roofs which are cut off.
+    """
     rng = np.random.default_rng(seed)
     roofs = [roof for roof in mesh.roofs.values() if not roof.gateway]
     if not roofs:
@@ -100,6 +103,7 @@ def draw_evening(mesh: Mesh, viewers: int, channels: int, uplink_mbps: float | N
             "every roof of the map is a gateway, so no video crosses it. Name the real ones with --gateway."
         )
     households = np.array([roof.households for roof in roofs])
+    viewers = ceil(viewers * mesh.connected_share)
     moments = min(ceil(SAMPLE / viewers), MOST_MOMENTS)
     paths = paths_from_gateways(mesh)
     seats = rng.choice(len(roofs), moments * viewers, p=households / households.sum())

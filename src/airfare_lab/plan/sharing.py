@@ -43,6 +43,10 @@ class Outcome:
     def served(self) -> float:
         return float(np.mean(self.kbps >= KBPS[0]))
 
+    def with_those_cut_off(self, connected_share: float) -> "Outcome":
+        """Adds the viewers who have no route to a gateway, and so get nothing."""
+        return Outcome(np.pad(self.kbps, (0, round(len(self.kbps) * (1 / connected_share - 1)))))
+
 
 @dataclass(frozen=True)
 class Optimum(Outcome):

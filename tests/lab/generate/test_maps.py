@@ -48,6 +48,24 @@ def imported(tmp_path):
     return scenario_of
 
 
+def test_the_roofs_behind_an_offline_node_are_cut_off_and_gain_no_gateway(tmp_path):
+    nodes = [node | {"is_online": False} if node["node_id"] == "c" else node for node in MESHVIEWER["nodes"]]
+    beyond = {"type": "wifi", "source": "d", "target": "e", "source_tq": 1, "target_tq": 1}
+    broken = {"nodes": [*nodes, {"node_id": "e", "is_online": True}], "links": [*MESHVIEWER["links"], beyond]}
+    (tmp_path / "map.json").write_text(json.dumps(broken))
+    mesh = read_map(tmp_path / "map.json")
+    assert [(roof.name, roof.gateway) for roof in mesh.roofs.values()] == [("a", True), ("b", False)]
+    assert ([roof.name for roof in mesh.cut_off], mesh.connected_share) == (["d", "e"], 5 / 7)
+
+
+def test_a_dead_link_adds_no_guessed_gateway_and_moves_none(tmp_path):
+    def gateways(mbps):
+        (tmp_path / "map.csv").write_text(f"from,to,mbps\nhub,a,9\nhub,b,9\nhub,c,{mbps}\nc,d,9\na,e,9")
+        return [roof.name for roof in read_map(tmp_path / "map.csv").roofs.values() if roof.gateway]
+
+    assert gateways(9) == gateways(0) == ["hub"]
+
+
 def test_meshviewer_keeps_online_relays_and_the_best_link_of_each_pair(imported):
     scenario = imported(MESHVIEWER)
     sites = {site.id: site for site in scenario.relays}

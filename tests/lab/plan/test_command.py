@@ -1,3 +1,4 @@
+import re
 import subprocess
 import sys
 from itertools import pairwise
@@ -34,6 +35,35 @@ def test_roofs_past_the_hop_limit_are_named(plan):
     roofs = ["g", *(f"r{hops}" for hops in range(1, MAX_HOPS + 3))]
     said = plan([f"{a},{b},900,cable" for a, b in pairwise(roofs)])
     assert f"2 roofs over {MAX_HOPS} hops from a gateway ({roofs[-2]}, {roofs[-1]})" in said
+
+
+def village(south_mbps, last_mbps=20):
+    return ["g,north,60,dish", f"g,south,{south_mbps},dish", "north,n1,20,dish", f"south,s1,{last_mbps},dish"]
+
+
+def mean_quality(said):
+    return float(re.search(r"\| airfare +\| +([\d.]+)", said)[1])
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "cut_off"),
+    [
+        (village(10), village(0), "2 roofs with no working route to a gateway (south, s1)"),
+        (village(60, 3), village(60, 0), "1 roof with no working route to a gateway (s1)"),
+        (village(10), [row for row in village(10) if "g,south" not in row], "2 roofs with no working route"),
+    ],
+    ids=["a village's link dies", "one roof's link dies", "a village's link is not listed"],
+)
+def test_a_lost_link_lowers_the_forecast_and_those_that_it_cuts_off_are_named(plan, before, after, cut_off):
+    whole, broken = (plan(rows, "--viewers", "30") for rows in (before, after))
+    assert mean_quality(broken) < mean_quality(whole) - 5
+    assert f"Cut off: {cut_off}" in broken and "Cut off" not in whole
+    assert "none is out of reach" not in broken and "Guessed gateways" not in broken
+
+
+def test_a_map_whose_gateway_has_no_working_link_is_refused(plan):
+    with pytest.raises(UserError, match="joins a gateway to another node"):
+        plan(["g,a,0,dish", "a,b,20,dish"])
 
 
 def test_a_map_of_only_gateways_is_refused(plan):

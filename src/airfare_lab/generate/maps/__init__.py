@@ -30,7 +30,8 @@ def read_map(path: Path, stated: Stated | None = None) -> Mesh:
         stated.apply(parts)
     mesh = build_mesh(parts)
     if not mesh.hops:
-        raise BadFile(" ".join([f"{path}: None of its `links` works and joins two of its nodes.", *mesh.notes]))
+        fault = f"{path}: None of its `links` works and joins a gateway to another node."
+        raise BadFile(" ".join([fault, *mesh.notes]))
     return mesh
 
 

@@ -26,9 +26,18 @@ GUESSED_GATEWAYS, GUESSED_CAPACITIES = "Guessed gateways", "Guessed the capaciti
 
 def build_mesh(parts: Parts) -> Mesh:
     notes = parts.notes
-    nodes, edges = _working(merge_nodes(parts.nodes), parts.edges, notes)
+    nodes = merge_nodes(parts.nodes)
+    built, edges = _sort_links(nodes, parts.edges, notes)
+    working = nx.Graph((edge.a, edge.b) for edge in edges)
+    gateways = {key for key, node in nodes.items() if node.gateway}
+    if not parts.has_all_gateways:
+        gateways |= _guess_gateways(built, working, gateways, notes)
+    reached = {key for island in nx.connected_components(working) if island & gateways for key in island}
+    cut_off = _cut_off(nodes, built, reached, gateways, notes)
+    edges = [edge for edge in edges if edge.a in reached]
     if not edges:
         return Mesh({}, [], notes.lines())
+    nodes = {key: replace(node, gateway=key in gateways) for key, node in nodes.items() if key in reached}
     names = _relay_names(nodes, notes)
     nodes = {names[key]: node for key, node in nodes.items()}
     edges = [replace(edge, a=names[edge.a], b=names[edge.b]) for edge in edges]
@@ -42,7 +51,7 @@ def build_mesh(parts: Parts) -> Mesh:
         notes.add("Kept the best link of each pair of nodes that has several, or one for each direction")
     for _, edge in best:
         _note_guesses(edge, notes)
-    mesh = Mesh(roofs, [hop for hop, _ in best], is_imported=True)
+    mesh = Mesh(roofs, [hop for hop, _ in best], is_imported=True, cut_off=cut_off)
     for name in roofs_out_of_reach(mesh):
         notes.add(f"Roofs over {MAX_HOPS} hops from their gateway, which no stream reaches", name)
     return replace(mesh, notes=notes.lines())
@@ -65,25 +74,57 @@ def merge_nodes(nodes: Iterable[Node]) -> dict[str, Node]:
     return merged
 
 
-def _working(nodes: Mapping[str, Node], edges: Iterable[Edge], notes: Notes) -> tuple[dict[str, Node], list[Edge]]:
-    """Returns the links that work, with their ends named by id, and the nodes that have one."""
+def _sort_links(nodes: Mapping[str, Node], edges: Iterable[Edge], notes: Notes) -> tuple[nx.Graph, list[Edge]]:
+    """Returns the mesh as it was built, with every link whether it works or not, and then the links that work."""
     owners = find_owners(nodes)
-    kept = []
+    built, working = nx.Graph(), []
     for edge in edges:
         a, b = owners.get(edge.a), owners.get(edge.b)
         if a is None or b is None:
             notes.add("Left out links to a node that the map does not list", edge)
-        elif not edge.delivered > 0:
+            continue
+        if a != b:
+            built.add_edge(a, b)
+        if not edge.delivered > 0:
             notes.add("Left out links that are down", edge)
         elif not (nodes[a].is_online and nodes[b].is_online):
             notes.add("Left out links to a node that is offline", edge)
         elif a != b:
-            kept.append(replace(edge, a=a, b=b))
-    linked = {end for edge in kept for end in (edge.a, edge.b)}
+            working.append(replace(edge, a=a, b=b))
+    return built, working
+
+
+def _guess_gateways(built: nx.Graph, working: nx.Graph, known: set[str], notes: Notes) -> set[str]:
+    """Many maps leave out the tunnels that join their islands to the internet, so every island gets a gateway.
+
+    The islands are those of the mesh as it was built. Roofs that a failure has cut off gain no gateway by it.
+    """
+    guessed = set()
+    for island in nx.connected_components(built):
+        if known.isdisjoint(island):
+            busiest = sorted((key for key in island if key in working), key=lambda key: (-built.degree[key], key))
+            for key in busiest[: 1 + len(island) // RELAYS_PER_GUESSED_GATEWAY]:
+                notes.add(f"{GUESSED_GATEWAYS}, the best-connected nodes of each island that has none", key)
+                guessed.add(key)
+    return guessed
+
+
+def _cut_off(
+    nodes: Mapping[str, Node], built: nx.Graph, reached: set[str], gateways: set[str], notes: Notes
+) -> tuple[Roof, ...]:
+    """Notes each node that is left out, and returns those whose households would watch if they had a route."""
+    owners, roofs = find_owners(nodes), []
     for key, node in nodes.items():
-        if key not in linked and owners[key] == key:
-            notes.add(f"Left out nodes that {'have no working link' if node.is_online else 'are offline'}", key)
-    return {key: node for key, node in nodes.items() if key in linked}, kept
+        if key in reached or owners[key] != key:
+            continue
+        if not node.is_online:
+            notes.add("Left out nodes that are offline", key)
+        elif key in gateways or key not in built:
+            notes.add("Left out nodes that have no working link", key)
+        else:
+            notes.add("Left out nodes that have no working route to a gateway", key)
+            roofs.append(Roof(key, (0, 0), 1 + node.clients, surveyed=False, label=node.label or key))
+    return tuple(roofs)
 
 
 def find_owners(nodes: Mapping[str, Node]) -> dict[str, str]:
@@ -126,9 +167,9 @@ def _roofs(nodes: Mapping[str, Node], edges: Sequence[Edge], notes: Notes) -> di
     for name in nodes:
         if name not in surveyed:
             notes.add(f"Guessed the positions of nodes that have none, {GUESSED_LENGTH_M:.0f} m from a neighbour", name)
-    positions, gateways = _place_the_rest(graph, surveyed), _gateways(nodes, graph, notes)
+    positions = _place_the_rest(graph, surveyed)
     return {
-        name: Roof(name, positions[name], 1 + node.clients, name in gateways, name in surveyed, node.label or node.id)
+        name: Roof(name, positions[name], 1 + node.clients, node.gateway, name in surveyed, node.label or node.id)
         for name, node in nodes.items()
     }
 
@@ -138,18 +179,6 @@ def _misplaced(surveyed: Mapping[str, tuple[float, float]], edges: Iterable[Edge
     radios = nx.Graph((e.a, e.b) for e in edges if not e.wired and e.a in surveyed and e.b in surveyed)
     far_out = (name for name in radios if dist(surveyed[name], (0, 0)) > LONGEST_RADIO_M / 2)
     return [name for name in far_out if all(dist(surveyed[name], surveyed[n]) > LONGEST_RADIO_M for n in radios[name])]
-
-
-def _gateways(nodes: Mapping[str, Node], graph: nx.Graph, notes: Notes) -> set[str]:
-    """Many maps leave out the tunnels that join their islands to the internet, so every island gets a gateway."""
-    gateways = {name for name, node in nodes.items() if node.gateway}
-    for island in nx.connected_components(graph):
-        if gateways.isdisjoint(island):
-            busiest = sorted(island, key=lambda name: (-graph.degree[name], name))
-            for name in busiest[: 1 + len(island) // RELAYS_PER_GUESSED_GATEWAY]:
-                notes.add(f"{GUESSED_GATEWAYS}, the best-connected nodes of each island that has none", name)
-                gateways.add(name)
-    return gateways
 
 
 def _note_guesses(edge: Edge, notes: Notes) -> None:

@@ -68,6 +68,7 @@ class Parts:
     nodes: list[Node] = field(default_factory=list)
     edges: list[Edge] = field(default_factory=list)
     notes: Notes = field(default_factory=Notes)
+    has_all_gateways: bool = False  # The operator has named them, so none may be guessed.
 
     def degrees(self, node: str, location: object) -> Degrees | None:
         """Owners type their own positions, so a bad one costs only itself. Firmware writes 0, 0 for none."""

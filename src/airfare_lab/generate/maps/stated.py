@@ -22,6 +22,7 @@ class Stated:
         names = _Names(parts.nodes)
         if gateways := {names.find(name, "--gateway") for name in self.gateways}:
             parts.nodes = [replace(node, gateway=node.id in gateways) for node in parts.nodes]
+            parts.has_all_gateways = True
         if self.links:
             _correct_links(parts, self.links, names)
         for i, edge in enumerate(parts.edges):
