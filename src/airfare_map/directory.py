@@ -42,7 +42,8 @@ class Health(StrEnum):
     UP = "up"
     UNHEALTHY = "unhealthy"  # it answers, and its health check fails
     UNREADABLE = "unreadable"  # it runs, but the map cannot read it
-    DOWN = "down"  # it does not answer, and no relay that answers has heard it since
+    UNKNOWN = "unknown"  # the map has no answer from it, and no neighbour can say yet whether it runs
+    DOWN = "down"  # it does not answer, and the neighbours that do answer have not heard it since
 
 
 @dataclass(frozen=True)
@@ -62,6 +63,7 @@ class Relay:
     left_out: tuple[StreamSummary, ...] = ()  # the earlier streams that an incomplete summary does not have
     answered_at: float | None = None
     named_at: float = -math.inf  # when a neighbour last said that it had not gone silent
+    is_doubted: bool = False  # a neighbour has lost it since its last answer
     recalled: bool = False  # the summary is from an earlier run of the map
     asked_at: float = -math.inf
     watched_until: float = -math.inf
@@ -146,10 +148,12 @@ class Directory:
         if relay.summary and _answers(relay):
             return Health.UNHEALTHY if relay.summary.trouble else Health.UP
         if relay.urls and not relay.failures:
-            return Health.NEW
-        refusing = relay.failure is not None and relay.failure.running
-        heard = any(self._vouches(name, relay) for name in relay.contacts)
-        return Health.UNREADABLE if refusing or heard else Health.DOWN
+            return Health.UNKNOWN if relay.is_doubted else Health.NEW
+        neighbours = {*relay.contacts, self._sponsors[relay.name], *_neighbours(relay.summary)}
+        testimonies = {self._testimony(self.relays[name], relay) for name in neighbours if name in self.relays}
+        if Health.UNREADABLE in testimonies or (relay.failure and relay.failure.running):
+            return Health.UNREADABLE
+        return Health.DOWN if Health.DOWN in testimonies else Health.UNKNOWN
 
     def forget(self, now: float) -> None:
         """Drops the relays that have not answered for a week, and that no other relay has heard in that time."""
@@ -165,7 +169,7 @@ class Directory:
         self._drop_contacts(relay, but={link.to for link in summary.links})
         relay.left_out = _left_out(relay, summary)
         relay.summary, relay.answered_at, relay.failure, relay.failures = summary, now, None, 0
-        relay.recalled = False
+        relay.recalled = relay.is_doubted = False
         for link in summary.links[:MAX_RELAYS]:
             if link.plain is Plain.TAIL:
                 continue
@@ -175,6 +179,8 @@ class Directory:
             neighbour.contacts[relay.name] = link.contact
             if link.contact is not Contact.SILENT:
                 neighbour.named_at = now
+            elif before is not Contact.SILENT and _answers(neighbour):
+                neighbour.is_doubted, neighbour.urgent_from = True, now
             contradicts_the_map = link.contact > before if neighbour.failures else link.contact < before
             if contradicts_the_map:
                 neighbour.urgent_from = min(neighbour.urgent_from, max(now, neighbour.asked_at + BUSY_EVERY_S))
@@ -246,18 +252,27 @@ class Directory:
             relay.urls.append(url)
         return relay
 
-    def _vouches(self, name: str, relay: Relay) -> bool:
-        """Whether that neighbour shows that a relay runs: it must have heard the relay after the map last could."""
-        neighbour, contact = self.relays.get(name), relay.contacts[name]
-        if neighbour is None or neighbour.answered_at is None or not _answers(neighbour):
-            return False
+    def _testimony(self, neighbour: Relay, relay: Relay) -> Health:
+        """What one neighbour shows of a relay that the map cannot read. A beacon counts only if it came since then."""
+        contact = relay.contacts.get(neighbour.name, Contact.SILENT)
+        if neighbour.answered_at is None or not _answers(neighbour):
+            return Health.UNKNOWN
+        if contact is Contact.SILENT:
+            return Health.DOWN
         if not relay.urls:
-            return contact is not Contact.SILENT
-        return contact is Contact.HEARD and neighbour.answered_at - HEARD_S >= relay.failing_since
+            return Health.UNREADABLE
+        if neighbour.answered_at - HEARD_S < relay.failing_since:
+            return Health.UNKNOWN
+        return Health.UNREADABLE if contact is Contact.HEARD else Health.DOWN
 
 
 def host_of(url: str) -> str:
     return url.partition("://")[2].partition("/")[0].rpartition(":")[0].strip("[]")
+
+
+def _neighbours(summary: Summary | None) -> set[str]:
+    links = summary.links if summary else ()
+    return {link.to for link in links if link.plain is not Plain.TAIL}
 
 
 def _left_out(relay: Relay, summary: Summary) -> tuple[StreamSummary, ...]:
@@ -280,7 +295,7 @@ def _size(relay: Relay) -> int:
 def _answers(relay: Relay) -> bool:
     """One lost request proves little on a radio link, so it is overlooked unless a neighbour has lost the relay too."""
     forgiven = 0 if Contact.SILENT in relay.contacts.values() else 1
-    return relay.summary is not None and not relay.recalled and relay.failures <= forgiven
+    return relay.summary is not None and not (relay.recalled or relay.is_doubted) and relay.failures <= forgiven
 
 
 def _interval_s(now: float, relay: Relay, on_paths: set[str]) -> float:

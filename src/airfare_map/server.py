@@ -17,6 +17,7 @@ from msgspec import Struct
 from airfare.daemon.api import check_access, json_response, report_problems
 from airfare.daemon.config import Tokens, is_loopback
 from airfare.daemon.parameters import BadRequest
+from airfare.model.figures import link_figures, named_groups
 from airfare.model.households import HouseholdAnswer, ListedHousehold
 from airfare.model.status import RelayStatus
 from airfare.model.stream import Reply, State
@@ -129,10 +130,10 @@ class MapServer:
         ends = [self._find(request, field) for field in ("a" if tail else "ab")]
         statuses = await asyncio.gather(*(self._ask(end, "/v1/status", RelayStatus) for end in ends))
         names = tail, *(end.name for end in ends)
-        ways = [way for status in statuses if status for way in status.links if way.to in names]
-        groups = {frozenset(group.links): group for way in ways for group in way.groups}
+        ways = [(way, link_figures(each)[way.to]) for each in statuses if each for way in each.links if way.to in names]
+        groups = dict(named for way, _ in ways for named in named_groups(way.groups))
         fullest_first = sorted(groups.values(), key=lambda group: (-group.load, group.links))
-        return json_response({"guess_kbps": ways[0].guess_kbps if ways else None, "groups": fullest_first})
+        return json_response({"guess_kbps": ways[0][1].guess_kbps if ways else None, "groups": fullest_first})
 
     async def _show_stream(self, request: web.Request) -> web.Response:
         return json_response(list(self._find(request, "home").bitrates.get(request.query.get("name", ""), ())))

@@ -1,17 +1,18 @@
 """What the page is told about the whole mesh: the relays' own accounts, joined into one."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping
 
 from msgspec import Struct
 
 from airfare.model.status import SettingsStatus
 from airfare.model.stream import State
-from airfare.model.summary import Contact, LinkSummary, Location, Plain
+from airfare.model.summary import NOT_SURVEYED, Contact, LinkSummary, Location, Plain
 from airfare_map.directory import Directory, Health, Relay, host_of
 from airfare_map.positions import Positions
 
 NO_API = "Its API is not open to the mesh. Set api.host and api.read_token_file in its configuration."
+DOUBTED = "A neighbour has just lost it, and the map is waiting for its answer."
 TAIL_MARK = " » "  # between a relay's name and its tail's. No name has it, since names are ASCII.
 UNKNOWN = "unknown"  # the state of a stream whose first relay cannot be read
 
@@ -37,13 +38,14 @@ class LinkView(Struct, frozen=True, omit_defaults=True):
     a: str
     b: str
     channel: int | None  # None for a wire
-    capacity_kbps: int
+    capacity_kbps: int | None  # of its slower direction; None if neither end can be read
     broken: bool = False
     load: float | None = None  # of its fullest group; None while it is idle
     airtime: float = 0  # the share of the air that its own streams take
     price: float = 0
     plain: Plain = Plain.NO  # For a tail, `b` is no relay.
-    unknown: bool = False  # It shows no load, but an end that cannot be read may be sending on it.
+    unknown: bool = False  # It shows no load, but an unreadable end, or households without a gate, may be using it.
+    only_from: str | None = None  # The capacity is of the direction from this end, since the other cannot be read.
 
 
 class StreamView(Struct, frozen=True, omit_defaults=True):
@@ -75,17 +77,17 @@ class View(Struct, frozen=True):
 def view(now: float, directory: Directory, positions: Positions) -> View:
     healths = {name: directory.health(relay) for name, relay in directory.relays.items()}
     summaries = [relay.summary for relay in directory.relays.values() if relay.summary]
-    ends: defaultdict[tuple[str, str], list[tuple[LinkSummary, Health]]] = defaultdict(list)
+    ends: defaultdict[tuple[str, str], dict[str, LinkSummary]] = defaultdict(dict)
     for summary in summaries:
         for link in summary.links:
             if link.plain is Plain.TAIL:
-                ends[summary.name, summary.name + TAIL_MARK + link.to].append((link, healths[summary.name]))
+                ends[summary.name, summary.name + TAIL_MARK + link.to][summary.name] = link
             elif link.to in healths:
-                ends[min(summary.name, link.to), max(summary.name, link.to)].append((link, healths[summary.name]))
+                ends[min(summary.name, link.to), max(summary.name, link.to)][summary.name] = link
     return View(
         t=now,
         relays=[_relay(now, relay, healths[name], positions) for name, relay in directory.relays.items()],
-        links=[_link(a, b, reports, (healths[a], healths.get(b, Health.UP))) for (a, b), reports in ends.items()],
+        links=[_link(a, b, reports, healths) for (a, b), reports in ends.items()],
         streams=[stream for name, relay in directory.relays.items() for stream in _streams(relay, healths[name])],
     )
 
@@ -100,6 +102,8 @@ def _relay(now: float, relay: Relay, health: Health, positions: Positions) -> Re
     settings = summary.settings if summary else SettingsStatus()
     if _current(health):
         reason = summary and summary.trouble and f"Its health check says: {summary.trouble}."
+    elif relay.is_doubted and not relay.failure:
+        reason = DOUBTED
     else:
         reason = relay.failure.reason if relay.failure else None if relay.urls else NO_API
     return RelayView(
@@ -125,18 +129,29 @@ def _aliases(relay: Relay) -> Iterator[str]:
     yield from map(host_of, relay.urls)
 
 
-def _link(a: str, b: str, reports: Sequence[tuple[LinkSummary, Health]], ends: Sequence[Health]) -> LinkView:
-    """An old summary shows that the link exists, and nothing more."""
-    current = [link for link, health in reports if _current(health)]
-    channel, plain = reports[0][0].channel, reports[0][0].plain
-    capacity_kbps = min(link.capacity_kbps for link in current or [reports[0][0]])
-    if Health.DOWN in ends or any(link.contact is Contact.SILENT or not link.capacity_kbps for link in current):
-        return LinkView(a, b, channel, capacity_kbps, broken=True, plain=plain)
+def _link(a: str, b: str, reports: Mapping[str, LinkSummary], healths: Mapping[str, Health]) -> LinkView:
+    """An old summary shows that the link exists, and nothing more. Only an end that can be read shows it broken."""
+    first = next(iter(reports.values()))
+    ends = [healths[a]] if first.plain is Plain.TAIL else [healths[a], healths[b]]
+    readable = [end for end in reports if _current(healths[end])]
+    current = [reports[end] for end in readable]
+    capacity_kbps = min((link.capacity_kbps for link in current), default=None)
+    has_lost_an_end = Health.DOWN in ends and any(map(_current, ends))
+    if has_lost_an_end or any(link.contact is Contact.SILENT or not link.capacity_kbps for link in current):
+        return LinkView(a, b, first.channel, capacity_kbps, broken=True, plain=first.plain)
     load = max((link.load for link in current if link.load is not None), default=None)
-    airtime = round(sum(link.reserved_kbps / link.capacity_kbps for link in current), 3)
-    price = max((link.price for link in current), default=0)
-    unknown = load is None and not all(map(_current, ends))
-    return LinkView(a, b, channel, capacity_kbps, False, load, airtime, price, plain, unknown)
+    return LinkView(
+        a,
+        b,
+        first.channel,
+        capacity_kbps,
+        load=load,
+        airtime=round(sum(link.reserved_kbps / link.capacity_kbps for link in current), 3),
+        price=max((link.price for link in current), default=0),
+        plain=first.plain,
+        unknown=load is None and (first.channel == NOT_SURVEYED or not all(map(_current, ends))),
+        only_from=readable[0] if 0 < len(readable) < len(ends) else None,
+    )
 
 
 def _streams(relay: Relay, health: Health) -> Iterator[StreamView]:

@@ -6,11 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from airfare.model.stream import State
-from airfare.model.summary import HEARD_S, Contact, LinkSummary, StreamSummary, Summary
+from airfare.model.summary import HEARD_S, NOT_SURVEYED, Contact, LinkSummary, Plain, StreamSummary, Summary
 from airfare_map import memory
 from airfare_map.directory import FORGET_S, Directory, Failure, Health
 from airfare_map.positions import Positions
-from airfare_map.view import NO_API, view
+from airfare_map.view import DOUBTED, NO_API, view
 
 NEWS = StreamSummary("news", "10.0.3.2", State.ACTIVE, 2000, 3, 5, ("a", "b", "c"))
 NEIGHBOURS = {"a": "b", "b": "ac", "c": "bd", "d": "c"}
@@ -69,12 +69,12 @@ def test_the_given_address_is_still_tried_after_the_whole_mesh_has_been_gone_for
     assert [relay.urls[0] for relay in directory.due(FORGET_S + 2)] == ["http://seed:7400"]
 
 
-def test_a_relay_that_fails_twice_is_down_unless_a_neighbour_has_heard_it_since():
+def test_a_relay_that_fails_twice_is_unknown_until_a_neighbour_says_whether_it_has_heard_it_since():
     directory = chain()
     fail(directory, "d")
     assert healths(directory)[-1] is Health.UP
     fail(directory, "d")
-    assert healths(directory)[-1] is Health.DOWN
+    assert healths(directory)[-1] is Health.UNKNOWN
     answer(directory, 2 + HEARD_S, summary("c"))
     assert healths(directory)[-1] is Health.UNREADABLE
     answer(directory, 20, summary("c", silent="d"))
@@ -95,8 +95,54 @@ def test_relays_beyond_a_break_do_not_vouch_for_each_other():
     answer(directory, 2, summary("b", silent="c"))
     for name in "cd":
         fail(directory, name, 2)
-    assert healths(directory) == [Health.UP, Health.UP, Health.DOWN, Health.DOWN]
-    assert [link.broken for link in view(3, directory, Positions()).links] == [False, True, True]
+    assert healths(directory) == [Health.UP, Health.UP, Health.DOWN, Health.UNKNOWN]
+    links = view(3, directory, Positions()).links
+    assert [(link.broken, link.unknown) for link in links] == [(False, False), (True, False), (False, True)]
+
+
+def test_a_relay_behind_one_that_cannot_be_read_is_not_called_down_nor_its_link_broken():
+    directory = chain()
+    for name in "cd":
+        fail(directory, name, 2)
+    answer(directory, 60, summary("b"))
+    assert healths(directory) == [Health.UP, Health.UP, Health.UNREADABLE, Health.UNKNOWN]
+    links = view(60, directory, Positions()).links
+    assert not any(link.broken for link in links)
+    assert [(link.capacity_kbps, link.only_from) for link in links] == [(20_000, None), (20_000, "b"), (None, None)]
+
+
+def test_a_map_that_has_lost_its_own_connection_calls_nothing_down_or_broken():
+    directory = chain()
+    for name in "abcd":
+        fail(directory, name, 2)
+    assert set(healths(directory)) == {Health.UNKNOWN}
+    assert all(link.unknown and not link.broken for link in view(3, directory, Positions()).links)
+
+
+def test_a_relay_that_a_neighbour_has_lost_is_not_shown_as_up_until_it_answers():
+    directory, lost = chain(), summary("c", silent="d")
+    answer(directory, 2, lost)
+    shown = view(2, directory, Positions()).relays[-1]
+    assert (shown.health, shown.reason) == (Health.UNKNOWN, DOUBTED)
+    assert directory.due(2)[0].name == "d"
+    answer(directory, 3, summary("d"))
+    answer(directory, 4, lost)
+    assert healths(directory)[-1] is Health.UP
+
+
+def test_a_relay_that_its_neighbour_no_longer_lists_is_down_whatever_those_beyond_it_last_said():
+    directory = chain()
+    answer(directory, 2, replace(summary("b"), links=summary("b").links[:1]))
+    for name in "cd":
+        fail(directory, name, 2)
+    assert healths(directory)[2:] == [Health.DOWN, Health.UNKNOWN]
+
+
+def test_a_tail_of_which_only_the_limit_is_known_is_not_called_idle():
+    directory, tail = chain(), LinkSummary("n1", None, Contact.ASSUMED, NOT_SURVEYED, 7600, plain=Plain.TAIL)
+    answer(directory, 2, replace(summary("d"), links=(*summary("d").links, tail)))
+    link = view(2, directory, Positions()).links[-1]
+    assert (link.capacity_kbps, link.unknown, link.only_from) == (7600, True, None)
 
 
 def test_a_relay_that_refuses_the_token_or_has_no_open_api_is_not_called_down():

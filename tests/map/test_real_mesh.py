@@ -90,6 +90,23 @@ def test_the_map_finds_the_mesh_from_one_address_and_shows_who_is_down(browser, 
         expect(tiles).to_contain_text("3 of 3")
 
 
+def test_a_link_to_a_relay_that_cannot_be_read_shows_whose_direction_its_capacity_is(browser, rooftops, tmp_path):
+    def hide_b_and_c(route):
+        state = route.fetch().json()
+        first, second = sorted(state["mesh"]["links"], key=lambda link: link["a"])
+        first["only_from"], second["capacity_kbps"] = "a", None
+        route.fulfill(json=state)
+
+    with opened(browser, rooftops[0].url, "--token-file", tmp_path / "read.token") as page:
+        expect(page.locator("#tiles")).to_contain_text("3 of 3")
+        page.route("**/api/view*", hide_b_and_c)
+        page.evaluate("location.hash = '#relay/b'")
+        rows = page.locator("#details tr")
+        expect(rows.filter(has_text="Mbps from a, unknown the other way")).to_have_count(1)
+        expect(rows.filter(has_text=re.compile(r"^\s*c.*unknown", re.DOTALL))).to_have_count(1)
+        page.unroute_all(behavior="ignoreErrors")
+
+
 def test_a_wrong_token_is_named_as_the_cause(browser, rooftops):
     with opened(browser, rooftops[0].url, "--token", "wrong") as page:
         expect(page.locator("#details")).to_contain_text("does not accept the map's token")

@@ -209,7 +209,7 @@ def _neighbours(status: RelayStatus, port: int) -> Iterator[Finding]:
         level = Level.WARN if any(status.neighbours.values()) else Level.FAIL
         mend = f"Check that airfare runs there, and that {firewalls}."
         yield Finding(level, "relay", f"it gets no answer from {', '.join(silent)}", mend)
-    elif not (status.neighbours or radio.refused or radio.plain_links):
+    elif not (status.neighbours or radio.refused or radio.surveyed_links):
         mend = f"Check that its neighbours run airfare with the same radio.port, and that {firewalls}."
         mend += " If its households are bridged, with no router before them, state them under [[radio.plain_links]]."
         yield Finding(Level.FAIL, "relay", "it hears no other relay", mend)

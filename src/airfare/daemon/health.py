@@ -13,7 +13,7 @@ def trouble_of(status: RelayStatus) -> str | None:
         return f"two relays are named {name}"
     if status.unreadable:
         return f"it cannot understand {', '.join(status.unreadable)}, and leaves a share of the air for them"
-    works_alone = status.ready and not status.neighbours and any(link.is_tail for link in status.radio.plain_links)
+    works_alone = status.ready and not status.neighbours and any(link.is_tail for link in status.radio.surveyed_links)
     if not (works_alone or any(status.neighbours.values())):
         return "no neighbour answers, and it needs one to keep a copy of its streams"
     if not status.ready:

@@ -13,12 +13,21 @@ from prometheus_client.registry import Collector
 from airfare.daemon.setbacks import Setbacks, address_of
 from airfare.daemon.settings import Settings
 from airfare.daemon.shell import Shell
+from airfare.model.figures import LinkFigures, link_figures
 from airfare.model.gate import GateReport, GateStatus, Reason
 from airfare.model.households import SetbackKind
-from airfare.model.status import LinkStatus, SessionStatus, SettingsStatus
+from airfare.model.status import SessionStatus, SettingsStatus
 from airfare.model.stream import Result, State
 
 SETBACK_S, MAX_SETBACKS = 300, 200  # A household's setback is shown for longer than any gap between scrapes.
+LINK_FIGURES = {
+    "capacity_kbps": "Capacity of a busy or limited link, at its slowest part",
+    "guess_kbps": "The first guess from which that was learned",
+    "reserved_kbps": "Air reserved for streams",
+    "streams": "Streams crossing a link",
+    "load": "Load of the link's fullest group",
+    "price": "Sum of the prices of the link's groups",
+}
 TALLIES = {
     "sent_bytes": "Control payload sent; a send to all neighbours counts once",
     "received_bytes": "Control payload received",
@@ -72,7 +81,7 @@ class _Metrics(Collector):
         if self.settings:
             yield from _settings_metrics(self.settings.status)
             yield from _household_metrics(self.settings, sessions, shell.setbacks)
-        yield from _link_metrics(status.links)
+        yield from _link_metrics(link_figures(status))
         for name, meaning in TALLIES.items():
             yield CounterMetricFamily(f"airfare_{name}", meaning, getattr(shell.tally, name))
         yield _counter("dropped_datagrams", "Control datagrams dropped", "reason", status.dropped)
@@ -144,18 +153,10 @@ def _delivery_metrics(sessions: Sequence[SessionStatus]) -> Iterable[Metric]:
     )
 
 
-def _link_metrics(links: Sequence[LinkStatus]) -> Iterable[Metric]:
-    loads = {link.to: max((group.load for group in link.groups), default=0) for link in links}
-    prices = {link.to: link.price for link in links}
-    guesses = {link.to: link.guess_kbps for link in links if link.guess_kbps}
-    return (
-        _gauge("link_capacity_kbps", "A busy link's capacity", "to", {link.to: link.capacity_kbps for link in links}),
-        _gauge("link_guess_kbps", "The first guess from which that was learned", "to", guesses),
-        _gauge("link_reserved_kbps", "Air reserved for streams", "to", {link.to: link.reserved_kbps for link in links}),
-        _gauge("link_streams", "Streams crossing a link", "to", {link.to: link.streams for link in links}),
-        _gauge("link_load", "Load of the link's fullest group", "to", loads),
-        _gauge("link_price", "Sum of the prices of the link's groups", "to", prices),
-    )
+def _link_metrics(links: Mapping[str, LinkFigures]) -> Iterator[Metric]:
+    for figure, meaning in LINK_FIGURES.items():
+        values = {to: value for to, link in links.items() if (value := getattr(link, figure)) is not None}
+        yield _gauge(f"link_{figure}", meaning, "to", values)
 
 
 def _gauge(name: str, meaning: str, label: str, values: Mapping[str, float]) -> Metric:

@@ -5,9 +5,10 @@ from collections.abc import Iterator
 from airfare import __version__
 from airfare.daemon.settings import Settings
 from airfare.daemon.shell import Shell
+from airfare.model.figures import LinkFigures, link_figures
 from airfare.model.ladder import layers_under
 from airfare.model.status import SessionStatus
-from airfare.model.summary import HEARD_S, Contact, LinkSummary, Plain, StreamSummary, Summary
+from airfare.model.summary import HEARD_S, NOT_SURVEYED, Contact, LinkSummary, Plain, StreamSummary, Summary
 from airfare.radio.base import Sighting
 from airfare.radio.settings import MAX_CHANNEL, LinuxSettings
 
@@ -29,10 +30,10 @@ def summarize(shell: Shell, settings: Settings) -> Summary:
 
 
 def _links(shell: Shell) -> Iterator[LinkSummary]:
-    status, sightings = shell.relay.status(), shell.sightings()
-    busy = {link.to: link for link in status.links}
+    status, sightings = shell.status(), shell.sightings()
+    all_figures = link_figures(status)
     for name, link in shell.survey.links.items():
-        groups = busy[name].groups if name in busy else ()
+        figures = all_figures.get(name) or LinkFigures(link.kbps)
         sighting = sightings.get(name, Sighting())
         contact = Contact.HEARD if sighting.beacon_age_s < HEARD_S else Contact.ASSUMED
         yield LinkSummary(
@@ -40,12 +41,16 @@ def _links(shell: Shell) -> Iterator[LinkSummary]:
             api=sighting.api,
             contact=contact if link.is_tail or status.neighbours.get(name) else Contact.SILENT,
             channel=link.channel if link.channel <= MAX_CHANNEL else None,
-            capacity_kbps=round(min(link.kbps, link.limit_kbps or link.kbps)),
-            reserved_kbps=round(busy[name].reserved_kbps) if name in busy else 0,
-            load=max((round(group.load, 3) for group in groups), default=None),
-            price=round(busy[name].price, 3) if name in busy else 0,
+            capacity_kbps=round(figures.capacity_kbps),
+            reserved_kbps=round(figures.reserved_kbps),
+            load=figures.load and round(figures.load, 3),
+            price=round(figures.price, 3),
             plain=Plain.TAIL if link.is_tail else Plain.GAP if link.is_gap else Plain.NO,
         )
+    for plain in status.radio.plain_links:
+        if plain.is_only_fenced and plain.is_tail and plain.name not in shell.survey.links:
+            capacity_kbps = round(all_figures[plain.name].capacity_kbps)
+            yield LinkSummary(plain.name, None, Contact.ASSUMED, NOT_SURVEYED, capacity_kbps, plain=Plain.TAIL)
 
 
 def _stream(session: SessionStatus) -> StreamSummary:

@@ -72,7 +72,7 @@ function notify(text) {
 
 function showTiles() {
   const inState = (...wanted) => mesh.streams.filter(({ state }) => wanted.includes(state)).length;
-  const [down, unasked] = [mesh.relaysThatAre("down").length, mesh.relaysThatAre("new").length];
+  const [down, unasked] = [mesh.relaysThatAre("down", "unknown").length, mesh.relaysThatAre("new").length];
   const fullest = Math.max(0, ...[...mesh.links.values()].map(({ load }) => load ?? 0));
   const tile = (name, value, bad) => html`<div><dt>${name}</dt><dd class="${bad && "bad"}">${value}</dd></div>`;
   const figure = (name, value, bad) => tile(name, mesh.relaysThatAre("up", "unhealthy").length ? value : "?", bad);

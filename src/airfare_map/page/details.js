@@ -3,13 +3,14 @@
 import { plot } from "./chart.js";
 import { $, html, show } from "./dom.js";
 import { ask, hops } from "./mesh.js";
-import { GAP, TAIL_MARK, address, ago, count, destination, healthOf, linkLink, loadOf, loadMeter, mbps, medium, priceOf, relayLink, stateOf, streamLink } from "./words.js";
+import { GAP, NOT_SURVEYED, TAIL_MARK, address, ago, capacityOf, count, destination, healthOf, linkLink, loadOf, loadMeter, mbps, medium, priceOf, relayLink, stateOf, streamLink } from "./words.js";
 
 const MOST_ROWS = 12;
 const WHY_EVERY_MS = 4000; // each question crosses the stream's path and comes back
 const MEANINGS = {
   down: "It does not answer, and no neighbour has heard it since. It has stopped, or it is cut off.",
   unreadable: "It is running, but the map cannot read it.",
+  unknown: "The map cannot tell whether it is running.",
   new: "A neighbour has named it, and the map has not asked it yet.",
   plain: "These routers run no relay, so they count as one link, and nothing is guaranteed on it.",
 };
@@ -61,9 +62,9 @@ class Overview {
 
   show() {
     const { mesh } = this;
-    const troubled = ["down", "unhealthy", "unreadable"].flatMap((health) => mesh.relaysThatAre(health));
+    const troubled = ["down", "unhealthy", "unreadable", "unknown"].flatMap((health) => mesh.relaysThatAre(health));
     const links = [...mesh.links.values()].filter(({ load }) => load !== null).sort((a, b) => b.load - a.load);
-    const isUp = (id) => mesh.relays.get(id).health !== "down";
+    const isUp = (id) => !["down", "unknown"].includes(mesh.relays.get(id).health);
     const broken = [...mesh.links.values()].filter(({ a, b, broken }) => broken && isUp(a) && isUp(b));
     const answered = [...mesh.relays.values()].filter(({ version }) => version);
     const unapplied = answered.filter(({ unapplied }) => unapplied);
@@ -102,7 +103,7 @@ class LinkPanel {
 
   /** A relay lists each direction of a link by itself. */
   #members({ links }) {
-    return [...new Set(links.map((ends) => this.mesh.link(...ends)))].filter(Boolean);
+    return [...new Set(links.map(([a, b]) => this.mesh.link(a, b) ?? this.mesh.link(a, a + TAIL_MARK + b)))].filter(Boolean);
   }
 
   async fetch() {
@@ -125,13 +126,13 @@ class LinkPanel {
       ${link.plain && html`<p>It ${link.plain === GAP ? "crosses" : "leads to"} routers that run no relay, so nothing is guaranteed on it.</p>`}
       ${facts([
         ["Channel", medium(link)],
-        ["Capacity", link.capacity_kbps && `${mbps(link.capacity_kbps)}${guess_kbps ? `, learned from a first guess of ${mbps(guess_kbps)}` : ""}`],
+        ["Capacity", link.capacity_kbps !== 0 && `${capacityOf(link)}${guess_kbps ? `, learned from a first guess of ${mbps(guess_kbps)}` : ""}`],
         ["Video", mbps(streams.reduce((sum, { kbps }) => sum + kbps, 0))],
       ])}
       ${this.extension.linkControls?.(link)}
       <h3>Its groups</h3>
       ${groups?.length ? table(["shaded on the map", "load", "price"], groups.map(groupRow), 8)
-        : html`<p class="soft">${link.unknown ? "They are unknown, because the map cannot read one of its relays." : groups ? "A link joins groups only while it carries a stream." : "Asking its relays…"}</p>`}
+        : html`<p class="soft">${link.channel === NOT_SURVEYED ? "It has none, because no stream crosses it. Its households are still held to its capacity." : link.unknown ? "They are unknown, because the map cannot read one of its relays." : groups ? "A link joins groups only while it carries a stream." : "Asking its relays…"}</p>`}
       <h3>Streams on it</h3>${streamTable(streams)}`);
   }
 }
@@ -150,7 +151,7 @@ class RelayPanel {
     const linkRow = (link) => [
       html`<a href="${address("link", link.a, link.b)}">${link.a === id ? link.b : link.a}</a>`,
       medium(link),
-      link.broken ? "" : mbps(link.capacity_kbps),
+      link.broken ? "" : capacityOf(link),
       loadOf(link),
     ];
     const { latitude, longitude } = relay.location ?? {};

@@ -6,7 +6,7 @@ import { HEALTHS, MARKS, address, count, destination, healthOf, mbps, meter, sta
 const MOST_ROWS = 150;
 const MOST_RELAYS_FOUND = 5; // above the streams, in a search
 const STREAM_ORDER = ["stalled", "preempted", "unknown", "active", "stopped"];
-const RELAY_ORDER = ["down", "unhealthy", "unreadable", "new", "up", "plain"];
+const RELAY_ORDER = ["down", "unhealthy", "unreadable", "unknown", "new", "up", "plain"];
 const byName = new Intl.Collator("en", { numeric: true }).compare;
 
 /** `tab` is "streams" or "relays", and `wanted` is the one state or health to list, if any. */
@@ -19,7 +19,7 @@ export function showList(mesh, { tab, wanted, households }) {
   if (tab === "relays") return showRelays(relays, wanted, above);
   const streams = mesh.streams.filter(({ name, home, to, state, path }) => [name, home, to, state, ...path].some(matches));
   const named = search ? relays.filter(({ id }) => matches(id)).sort((a, b) => a.id.length - b.id.length) : [];
-  const ifNone = mesh.relaysThatAre("unreadable", "down", "new").length ? "No streams are known, but some relays cannot be read." : "No streams are running.";
+  const ifNone = mesh.relaysThatAre("unreadable", "unknown", "down", "new").length ? "No streams are known, but some relays cannot be read." : "No streams are running.";
   showStreams(streams, wanted, [named.slice(0, MOST_RELAYS_FOUND).map((relay) => relayRow(relay, `Relay ${relay.id}`)), above], search || wanted ? "No stream matches." : ifNone);
 }
 
@@ -36,7 +36,7 @@ function showRelays(found, wanted, households) {
   const listed = found
     .filter(({ health }) => !wanted || health === wanted)
     .sort((a, b) => RELAY_ORDER.indexOf(a.health) - RELAY_ORDER.indexOf(b.health) || byName(a.id, b.id));
-  const healths = ["up", "down", "unhealthy", "unreadable"];
+  const healths = ["up", "down", "unhealthy", "unreadable", "unknown"];
   show($("#states"), healths.map((health) => chip(health, HEALTHS[health], found.filter((each) => each.health === health), wanted)));
   show($("#list"), [rows(listed, (relay) => relayRow(relay, relay.id), "No relay matches."), households]);
 }

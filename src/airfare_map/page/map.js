@@ -11,7 +11,7 @@ const REACH_PX = { mouse: 9, touch: 18 };
 const SCALES = { least: 1e-5, most: 50 }; // in pixels a metre
 const STRAY = 4; // a relay this many times further out than nine in ten is left outside the first view
 const SCALE_BAR_PX = 110;
-const SIGNS = { down: "✕", unhealthy: "!", unreadable: "?" };
+const SIGNS = { down: "✕", unhealthy: "!", unreadable: "?", unknown: "?" };
 const MOST_LABELS = 80;
 
 export class MeshMap {

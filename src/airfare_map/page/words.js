@@ -4,7 +4,8 @@ import { html } from "./dom.js";
 
 export const MAX_LOAD = 0.95;
 export const MARKS = { active: "●", stalled: "◐", preempted: "‖", stopped: "○", unknown: "?" };
-export const HEALTHS = { up: "● up", down: "✕ down", unhealthy: "▲ unhealthy", unreadable: "? unreadable", new: "○ not asked yet", plain: "◇ no relay" };
+export const HEALTHS = { up: "● up", down: "✕ down", unhealthy: "▲ unhealthy", unreadable: "? unreadable", unknown: "? unknown", new: "○ not asked yet", plain: "◇ no relay" };
+export const NOT_SURVEYED = -1;
 export const [GAP, TAIL, TAIL_MARK] = [1, 2, " » "];
 
 export const mbps = (kbps) => `${Number((kbps / 1000).toPrecision(3)).toLocaleString("en")} Mbps`;
@@ -12,7 +13,7 @@ export const percent = (share) => `${Math.round(100 * share)}%`;
 export const count = (number, noun) => `${number.toLocaleString("en")} ${noun}${number === 1 ? "" : "s"}`;
 export const address = (...chosen) => `#${chosen.map(encodeURIComponent).join("/")}`;
 
-export const medium = ({ channel, plain }) => (channel === null ? "wire" : String(channel)) + (plain ? " ◇" : "");
+export const medium = ({ channel, plain }) => (channel === null ? "wire" : channel === NOT_SURVEYED ? "unknown" : String(channel)) + (plain ? " ◇" : "");
 
 /** The relay at which a stream leaves the mesh, or else its address. */
 export const destination = ({ to, path }) => (path.length && !path.at(-1).includes(TAIL_MARK) ? path.at(-1) : to);
@@ -38,6 +39,9 @@ export const meter = (share, kind = "") =>
 export const loadMeter = (load) => (load === null ? "idle" : html`${percent(load)} ${meter(load, band(load))}`);
 
 export const loadOf = (link) => (link.broken ? html`<span class="bad">broken</span>` : link.unknown ? "unknown" : loadMeter(link.load));
+
+export const capacityOf = ({ capacity_kbps, only_from }) =>
+  capacity_kbps === null ? "unknown" : mbps(capacity_kbps) + (only_from ? ` from ${only_from}, unknown the other way` : "");
 
 export const priceOf = (link) => (link.unknown ? "unknown" : link.price.toFixed(2));
 

@@ -5,6 +5,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from airfare.model.figures import link_figures
 from airfare.model.stream import DeadEnd, Result, Show, Start, State, Stream, Why
 from airfare.model.words import grant_words
 from airfare.protocol.constants import OWED_S
@@ -195,6 +196,19 @@ def test_a_limit_that_falls_beyond_one_first_hop_takes_nothing_from_another_on_t
     assert [each.kbps for each in rates(lines, "s") if each.t < 30][-1] == 1000
     assert rates(lines, "s")[-1].kbps == rates(lines, "other")[-1].kbps == 4000
     assert rates(lines, "other")[-1].t < 15
+
+
+@pytest.mark.parametrize("far_end", ["X", "x"])
+def test_a_full_tail_or_gap_shows_the_capacity_load_and_price_of_the_routers_after_its_first_hop(far_end):
+    links = ["ab", "ac", "ad", "ae", link("b" + far_end, 1.2, channel=2)]
+    scenario = mixed(links, start(0, "a" + far_end, ladder="news"), duration_s=60)
+    simulation = Simulation(scenario, make_relay=with_radio(limited))
+    simulation.run_until(40)
+    guard = simulation.relay("b")
+    figures = link_figures(guard.status())[far_end]
+    assert (figures.capacity_kbps, figures.reserved_kbps) == (1200, 1000)
+    assert figures.load == pytest.approx(1000 / 1200, abs=0.01) and figures.price > 0
+    assert guard.uses()[far_end].load < 0.5, "The radio learns the first hop's capacity from this."
 
 
 def test_a_start_is_refused_at_a_limit_although_the_first_hop_has_room():

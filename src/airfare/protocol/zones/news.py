@@ -59,18 +59,22 @@ class News:
                 del self._questions[link]
 
     def _review(self) -> None:
+        """The group of the routers after a link's first hop goes in `priced`, which the guard only shows to operators.
+
+        The radio learns the first hop's capacity from the load in `groups`, so that must be the first hop's alone.
+        """
         now = self._reviewed_at = self._clock.now
         was_told, self._told = self._told, {}
         for link in self._links:
             if (reporter := self._links.reading_of(link)) is None:
                 continue
             (guard, reading), load, told = reporter, self._allocator.load_of(link.facts), was_told.get(link)
-            priced: tuple[GroupStatus, ...] = ()
+            priced = self._allocator.load_of(link.beyond).groups if link.beyond and reading.limit_kbps else ()
             if not link.owners:  # Its own steward gives its loads, but only a senior one has its price.
-                if not (told or load.price):
+                priced, load = _dearest((*load.groups, *priced)), LinkLoad((), 0, 0, load.price)
+                if not (told or load.price or priced):
                     continue
-                priced, load = _dearest(load.groups), LinkLoad((), 0, 0, load.price)
-            groups = _those_that_fit(load.groups) if guard.delay_s else load.groups
+            groups = _those_that_fit((*priced, *load.groups))[len(priced) :] if guard.delay_s else load.groups
             figures = load.base_load, load.applying_load, load.price, load.group_count - len(groups)
             news = LinkNews(reading.slot, reading.to, groups, *figures, priced)
             if not told or told.guard is not guard or _differs_much(told.news, news):

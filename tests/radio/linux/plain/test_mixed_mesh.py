@@ -7,10 +7,12 @@ import time
 from itertools import pairwise
 from statistics import median
 
+import msgspec
 import pytest
 
 from airfare.client import Sender
 from airfare.model.stream import Borrowing, DeadEnd, Match, Result, State, Stream
+from airfare.model.summary import Summary
 from airfare.radio.discovery import HEARING_S
 from tests.gate.test_fail_open import doctor, report
 from tests.radio.linux.plain.chains import (
@@ -256,6 +258,17 @@ def test_stated_tails_have_fences_and_admission_of_their_own_and_fail_open(roofs
         assert await downloads[-1].kbps(3) > 30_000
 
     roofs.play("a", story)
+
+
+def test_a_stated_limit_is_shown_by_every_tool_although_no_stream_crosses_its_link(roofs):
+    chain(roofs, "abc")
+    household(roofs, "abc", 7)
+    roofs["a"].configure('[[radio.plain_links]]\nname = "north"\nprefixes = ["10.64.7.0/24"]\nmbps = 10')
+    start_relays(roofs, "A")
+    assert 'airfare_link_capacity_kbps{to="north"} 10000.0' in roofs.get("a", "/metrics")
+    summary = msgspec.json.decode(roofs.get("a", "/v1/summary"), type=Summary)
+    assert [(link.capacity_kbps, link.load) for link in summary.links if link.to == "north"] == [(10_000, None)]
+    assert "north: it carries 10.0 Mbps, as configured" in doctor(roofs["a"])
 
 
 def test_a_stated_tail_is_reloaded_and_measures_its_film_on_an_interface_that_keeps_its_own_queue(roofs):

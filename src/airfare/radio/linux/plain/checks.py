@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from airfare.model.figures import plain_capacity_kbps
 from airfare.model.status import PlainLinkStatus, RadioStatus
 from airfare.radio.linux.findings import Finding, Level
 
@@ -25,4 +26,7 @@ def check_plain_links(status: RadioStatus, port: int) -> Iterator[Finding]:
 def _capacity(link: PlainLinkStatus) -> str:
     if link.limit_kbps is None:
         return "no limit is known beyond the first router"
-    return f"it carries {link.limit_kbps / 1000:.1f} Mbps, as {'learned' if link.is_learned else 'configured'}"
+    limit = f"{link.limit_kbps / 1000:.1f} Mbps, as {'learned' if link.is_learned else 'configured'}"
+    if (capacity_kbps := plain_capacity_kbps(link)) < link.limit_kbps:
+        return f"its first hop carries only {capacity_kbps / 1000:.1f} Mbps, and the routers after it {limit}"
+    return f"it carries {limit}"

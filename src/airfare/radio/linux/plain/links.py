@@ -161,7 +161,9 @@ class PlainLinks:
         return [Inlet(name, each.settings.name, b"", is_trusted=False) for name, each in self._exits.items()]
 
     def status(self, now: float) -> RadioStatus:
-        links = [self._link(name).status(name not in self._gaps.greetings.relays) for name in sorted(self._exits)]
+        fenced = {name for name, each in self._links.items() if each.limit_kbps and self._needs_a_fence(each)}
+        names, relays = sorted({*self._exits, *(fenced if self._shapes else ())}), self._gaps.greetings.relays
+        links = [replace(self._link(n).status(n not in relays), is_only_fenced=n not in self._exits) for n in names]
         targets = (each for each in self._scout.destinations.values() if now >= each.unsure_since + UNSURE_S)
         far = (each for each in targets if each.echoer is Echoer.FAR_RELAY and each.answers(now))
         unheard = sorted({str(each.relay) for each in far if not self._far_relay(each)})
