@@ -86,7 +86,8 @@ class Rooftop:
         return words[words.index("dev") + 1] if "dev" in words else None
 
     def _start(self, command: str, *flags: str) -> "subprocess.Popen[bytes]":
-        """With the one privilege that the systemd units give."""
-        wrappers = "nice", "-n", self.niceness, "setpriv", "--bounding-set=-all,+net_admin"
+        """With only the privileges that the systemd units give."""
+        privileges = "+net_admin,+net_raw" if command == "relay" else "+net_admin"
+        wrappers = "nice", "-n", self.niceness, "setpriv", f"--bounding-set=-all,{privileges}"
         arguments = *wrappers, self.program, command, "--config", self.config, *flags
         return self.namespace.spawn(arguments, self.folder / f"{command}.log")

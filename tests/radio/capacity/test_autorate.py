@@ -96,6 +96,13 @@ def test_a_lasting_delay_that_cuts_do_not_cure_costs_little_and_never_reaches_th
     assert mean(throughputs) > 0.94 * 20_000 and min(throughputs) > 2000 and set(told) == {math.inf}
 
 
+def test_a_longer_route_gets_one_short_trial_and_no_deeper_cut():
+    path = Path()
+    path.run(5, 50_000, demand_kbps=20_000)
+    _, throughputs, _ = path.run(8, 50_000, demand_kbps=20_000, other_delay_s=0.06)
+    assert min(throughputs) > 0.6 * 20_000 and sum(each < 20_000 for each in throughputs) * TICK_S < 1
+
+
 def test_a_passing_delay_with_another_cause_takes_no_base_layer_and_is_forgotten_in_12_s():
     path = Path(base_kbps=2000)
     path.run(5, 50_000, demand_kbps=2000)
@@ -154,10 +161,15 @@ def test_a_downloads_fence_stays_near_the_capacity_while_that_is_first_learned()
     assert min(fences) > 0.75 * 10_000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a delay that ends during a trial seems cured by it")
-def test_an_uploads_queue_that_drains_during_a_trial_leaves_the_downloads_their_speed():
+SEEMS_CURED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a delay that ends in a trial seems cured")
+
+
+@pytest.mark.parametrize("growth_s", [0, pytest.param(0.002, marks=SEEMS_CURED)])
+def test_an_uploads_queue_that_drains_during_a_trial_leaves_the_downloads_their_speed(growth_s):
+    """Where no timestamps show which way the queue lies."""
     path = Path()
     path.run(5, 50_000, demand_kbps=20_000)
-    path.run(2.5, 50_000, demand_kbps=20_000, other_delay_s=0.2)
+    for tick in range(25):
+        path.run(TICK_S, 50_000, demand_kbps=20_000, other_delay_s=0.2 + tick * growth_s)
     _, throughputs, _ = path.run(5, 50_000, demand_kbps=20_000)
     assert mean(throughputs) > 0.75 * 20_000

@@ -27,6 +27,7 @@ SHRINKING = 0.85  # A queue that has shrunk by this factor by then needs no deep
 DEEPER, DEEPER_CUTS = 0.6, 2  # Otherwise the supposed capacity falls by this factor, so many times.
 UNRESPONSIVE = 1.5  # Senders that offer this multiple of the fence may be far over the capacity, so the cuts go on.
 LONGEST_TRIAL_S = 10.0
+FLAT_S = 0.005  # A delay that stays within this much while less is sent is no queue of ours, so no deeper cut is tried.
 GRANTS_ROOM = 1.2
 FIRST_DEAF_S, MOST_DEAF_S = 15.0, 120.0  # the most for which a delay that outlasted a trial is ignored
 
@@ -64,6 +65,8 @@ class _Trial:
     share: float = TRIAL_SHARE
     deeper_cuts: int = 0
     peak_offered_kbps: float = 0.0
+    least_delay_s: float = math.inf
+    most_delay_s: float = 0.0
 
     @property
     def fence_kbps(self) -> float:
@@ -72,6 +75,8 @@ class _Trial:
     def note(self, reading: PathReading) -> None:
         self.carried_kbps += CARRIED_WEIGHT * (reading.carried_kbps - self.carried_kbps)
         self.recent_delay_s = max(self.recent_delay_s, reading.delay_s)
+        self.least_delay_s = min(self.least_delay_s, reading.delay_s)
+        self.most_delay_s = max(self.most_delay_s, reading.delay_s)
         if reading.is_lossy:
             self.floor_kbps = 0
         self.peak_offered_kbps = max(self.peak_offered_kbps, reading.offered_kbps)
@@ -139,7 +144,8 @@ class Autorate:
             is_shrinking = reading.delay_s < SHRINKING * trial.recent_delay_s
             is_overrun = reading.is_lossy or reading.offered_kbps > UNRESPONSIVE * self.fence_kbps
             is_overrun &= self.fence_kbps > max(_floor_kbps(use), trial.floor_kbps)
-            may_go_on = is_shrinking or is_overrun or trial.deeper_cuts < DEEPER_CUTS
+            is_flat = trial.most_delay_s - trial.least_delay_s < FLAT_S
+            may_go_on = is_shrinking or is_overrun or (trial.deeper_cuts < DEEPER_CUTS and not is_flat)
             trial.judged_at, trial.recent_delay_s = now, reading.delay_s
             if now >= trial.began_at + LONGEST_TRIAL_S or not may_go_on:
                 self._give_up(now, trial, reading, use)

@@ -52,7 +52,6 @@ def test_a_tail_limits_no_grant_once_its_first_router_is_a_neighbour_again(tmp_p
     assert link.limit_kbps == limit_kbps
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trial may begin with the first reading after a pause")
 def test_a_relay_that_has_run_late_takes_no_average_over_its_pause_for_a_capacity():
     """A download of 20 Mbps begins just before a pause of 3 s ends."""
     link, fences_kbps = busy_tail(), []

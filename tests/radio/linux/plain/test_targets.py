@@ -58,3 +58,26 @@ def test_a_destination_that_is_first_pinged_through_a_standing_queue_does_not_ta
     assert target().wait_s(0, 0.35, links_delay_s=0.3) == pytest.approx(0.3)
     assert target().wait_s(0, 0.05, links_delay_s=0.3) == 0
     assert target().wait_s(0, 0.35, links_delay_s=None) > QUEUE_S > target().wait_s(0, 0.12, links_delay_s=None)
+
+
+def readings(left_at):
+    """The delay and the carried rate after each echo. A ping is sent every 0.1 s, after one unit of traffic."""
+    panel, viewer = Panel(), target()
+    panel.seat(0, [viewer])
+    for sent_at in (tick / 10 for tick in range(40)):
+        panel.note_echo(now := left_at(sent_at), viewer, sent_at, now - sent_at)
+        yield panel.delay_s(now), panel.carried_rate(lambda at: 10 * at)
+
+
+def test_pings_that_have_waited_through_a_silence_show_no_queue():
+    assert max(delay_s for delay_s, _ in readings(lambda at: max(at, 2 + at / 10) if at >= 1 else at)) == 0
+
+
+def test_a_silence_that_begins_while_a_queue_stands_is_not_taken_for_a_low_rate():
+    found = readings(lambda at: max(at + 0.06, 2.06 + (at - 1) / 10) if at >= 1 else at + 0.06)
+    assert all(rate > 9 for delay_s, rate in list(found)[4:] if delay_s > QUEUE_S)
+
+
+def test_pings_that_leave_far_apart_show_a_deep_fade_and_its_rate():
+    *_, (delay_s, rate) = readings(lambda at: max(at, 1 + 8 * (at - 1)))
+    assert delay_s > 1 and rate == pytest.approx(10 / 8)

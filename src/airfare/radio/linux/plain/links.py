@@ -190,10 +190,13 @@ class PlainLinks:
                 tasks.create_task(self._interceptor.run())
                 tasks.create_task(self._keep_probing())
             if fences:
-                tasks.create_task(self._keep_learning(fences))
+                self._scout.stamper.open()
+                learning = tasks.create_task(self._keep_learning(fences))
+                learning.add_done_callback(lambda _: self._scout.stamper.close())
             await self._keep_looking()
 
     def _hear_echoes(self, version: int) -> None:
+        self._scout.stamper.read()
         for echo in self._pinger.echoes(version):
             now = time.monotonic()
             if heard := self._scout.hear(now, echo):

@@ -137,8 +137,9 @@ def _intercepting(addresses: Mapping[tuple[str, int], Address]) -> Ruleset:
             f"{ping} {readdress} {sequence} set {Echoer.FAR_RELAY:d} accept",
             f"{echo} {sequence} != {Echoer.DESTINATION:d} notrack",
         ]
+        stamps = ["icmp type timestamp-request", "icmp type timestamp-reply"] if version == 4 else []
         hurry = f"meta length < 100 limit rate {MOST_URGENT_PER_S}/second burst {BATCH} packets"
-        leaving += [f"{each} {hurry} meta priority set {class_id(RESOLUTION)}" for each in (ping, echo)]
+        leaving += [f"{each} {hurry} meta priority set {class_id(RESOLUTION)}" for each in (ping, echo, *stamps)]
         ours = {f'"{name}"': str(address) for (name, its), address in addresses.items() if its == version}
         sets[f"here{version}"] = NamedSet(f"type ifname : ipv{version}_addr; flags timeout; timeout {LEASE_S}s;", ours)
     protocols = [f"meta l4proto {protocol:d}" for _, protocol in _SOCKETS.values()]

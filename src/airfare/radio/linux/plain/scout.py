@@ -20,6 +20,7 @@ from airfare.radio.linux.kernel import INTERNET, Address, Kernel, KernelRoute, P
 from airfare.radio.linux.machine import Machine
 from airfare.radio.linux.plain.greetings import Greetings
 from airfare.radio.linux.plain.pings import NONCE_BYTES, Echo, Echoer, Pinger
+from airfare.radio.linux.plain.stamps import Stamper
 from airfare.radio.linux.plain.targets import SILENT_S, Target
 from airfare.radio.linux.prefixes import MeshPrefixes
 
@@ -55,7 +56,7 @@ class Scout:
         self._searches: deque[bytes] = deque(maxlen=MOST_ASKED)  # the nonces of the pings that look for such relays
         self.moves = 0  # counts the routes that have come to lead elsewhere
         self._kernel, self._pinger, self._greetings = kernel, pinger, greetings
-        self._prefixes = prefixes
+        self._prefixes, self.stamper = prefixes, Stamper()
         self._asker = Pinger(hears_errors=True)  # It repeats the pings to a target that has stopped answering.
         for each in self._asker.sockets.values():
             weakref.finalize(self, each.close)
@@ -119,6 +120,8 @@ class Scout:
                 target.searched_at = now
                 self._searches.append(os.urandom(NONCE_BYTES))
                 self._pinger.send(target.way.interface, to, self._searches[-1])
+            if target.link and to == target.usual_address and target.answers(now):
+                self._ask_the_time(target, target.relay or to)
             sent_at = self._pinger.send(target.way.interface, to, nonce, passes_relays=passes)
             self._out[nonce] = _Ping(target, to, sent_at or now)  # A busy relay may have waited since `now`.
         elif to == target.address and (target.way, to) in self.destinations:  # Its route has changed.
@@ -126,6 +129,11 @@ class Scout:
             self.moves += 1
         elif relay := self._greetings.relay_at(to):  # It cannot be pinged by this way, so its greetings must do.
             target.relays_echoes += relay.proven_at > target.heard_at + SILENT_S
+
+    def _ask_the_time(self, target: Target, echoer: Address) -> None:
+        """It goes just before a ping, so that its answer is there when the echo is read."""
+        if echoer == target.usual_address or self._stays_in_mesh(target.way, echoer):
+            self.stamper.ask(target.way.interface, echoer, target.way_back)
 
     def due(self, now: float) -> list[Target]:
         """The targets to ping in this tick, besides those that measure a queue. Their number is bounded."""

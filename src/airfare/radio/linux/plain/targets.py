@@ -10,6 +10,7 @@ from airfare.radio.capacity.autorate import QUEUE_S
 from airfare.radio.capacity.health import HEAVY_LOSS
 from airfare.radio.linux.kernel import Address, KernelRoute
 from airfare.radio.linux.plain.pings import Echoer
+from airfare.radio.linux.plain.stamps import WayBack
 
 SILENT_PINGS, SILENT_S = 3, 2.0  # A target is silent once so many pings in a row have gone unanswered for so long.
 OTHER_EVERY = 3  # One ping in so many tries a silent address's stand-in, or the address again.
@@ -21,6 +22,8 @@ LEAST_SPAN_S = 0.3  # over which the rate that the path carries is measured
 BURST = 16  # pings in one tick, while they seem to
 STALE_S = 2.0  # without an echo, after which nothing is known of a link's queue
 LOSS_SAMPLES = 30
+OUTAGE_S = 0.4  # A link that passes no ping for this much longer than usual may have been silent, and not slow.
+SETTLE_S = 0.5  # after a silence, in which what it held up drains, and senders begin again
 
 
 @dataclass(eq=False, slots=True)
@@ -46,6 +49,7 @@ class Target:
     trials_left: int = 0  # until a router's word that it has no route is dropped, if it is mute
     relays_echoes: int = 0  # of pings to its stand-in, since it was last heard. They show that pings still pass
     presumed_s: float = math.inf  # its round trip with no queue, if it was first pinged through one
+    way_back: WayBack = field(default_factory=WayBack)
     _uses_stand_in: bool = False
     _pings: int = 0
     _unanswered: int = 0
@@ -117,14 +121,15 @@ class Target:
 
     def forget_baseline(self) -> None:
         self._quickest_s.clear()
-        self._span_ends_at = -math.inf
+        self._span_ends_at, self.way_back = -math.inf, WayBack()
 
     def lengthen(self, by_s: float) -> None:
         self._quickest_s = deque((min(self._quickest_s) + by_s for _ in self._quickest_s), maxlen=2)
 
     def wait_s(self, now: float, round_trip_s: float, links_delay_s: float | None) -> float:
-        """How long an echo has queued. The first has met the link's present queue, unless it was too quick for that.
+        """How long a ping has queued on its way there, or both ways if its target gives no timestamps.
 
+        The first has met the link's present queue, unless it was too quick for that.
         If the link's delay is not known, a long first round trip is presumed to be a queue, which a trial will test.
         """
         if not self._quickest_s:
@@ -136,7 +141,7 @@ class Target:
             self._quickest_s.append(round_trip_s)
             self._span_ends_at = now + BASELINE_S
         self._quickest_s[-1] = min(self._quickest_s[-1], round_trip_s)
-        return round_trip_s - min(self.presumed_s, *self._quickest_s)
+        return max(round_trip_s - min(self.presumed_s, *self._quickest_s) - self.way_back.delay_s(now), 0)
 
 
 class Panel:
@@ -153,7 +158,9 @@ class Panel:
         self._last_waits_s: dict[Target, float] = {}  # of the members that have echoed last, the latest last
         self._echoes: deque[tuple[float, float]] = deque()  # when each recent ping was sent, and left the queue
         self._losses: deque[bool] = deque(maxlen=LOSS_SAMPLES)
-        self._heard_at = -math.inf
+        self._heard_at = self._resumed_at = -math.inf
+        self._gap_s = math.inf  # between the last two pings' leaving the queue
+        self._may_have_been_silent = False
 
     def seat(self, now: float, targets: Collection[Target]) -> None:
         """Those that stay keep their turns."""
@@ -172,6 +179,9 @@ class Panel:
 
     def note_echo(self, now: float, target: Target, sent_at: float, wait_s: float) -> None:
         self._heard_at = now
+        self._look_for_a_silence(sent_at, sent_at + wait_s)
+        if sent_at < self._resumed_at:
+            return
         self._waits_s.appendleft(wait_s)
         if self._last_waits_s.pop(target, None) is None and len(self._last_waits_s) == MOST_SAMPLES:
             del self._last_waits_s[next(iter(self._last_waits_s))]
@@ -181,11 +191,26 @@ class Panel:
         while len(self._echoes) > LEAST_SAMPLES and sent_at - self._echoes[1][0] >= LEAST_SPAN_S:
             self._echoes.popleft()
 
+    def _look_for_a_silence(self, sent_at: float, left_at: float) -> None:
+        """After one long gap, a link that was silent passes pings as closely as before, and a slow one does not.
+
+        The pings that were sent during a silence have waited for it to end, so they say nothing of the capacity.
+        """
+        if not self._echoes or (gap_s := left_at - self._echoes[-1][1]) < 0 or sent_at < self._resumed_at:
+            return
+        was_silent = self._may_have_been_silent and gap_s < self._gap_s / 4
+        self._may_have_been_silent, self._gap_s = gap_s > self._gap_s + OUTAGE_S, gap_s
+        if was_silent:
+            self._resumed_at = self._echoes[-1][1] + SETTLE_S
+            self._echoes.clear()
+            self._waits_s.appendleft(0)
+
     def carried_rate(self, sent_by: Callable[[float], float]) -> float:
         """All that was sent between two pings has left the queue between them. `sent_by` gives the total at a time."""
         if not self._echoes:
             return 0.0
-        (first_sent_at, first_left_at), (sent_at, left_at) = self._echoes[0], self._echoes[-1]
+        last = -2 if self._may_have_been_silent and len(self._echoes) > 1 else -1
+        (first_sent_at, first_left_at), (sent_at, left_at) = self._echoes[0], self._echoes[last]
         return max(sent_by(sent_at) - sent_by(first_sent_at), 0) / max(left_at - first_left_at, LEAST_SPAN_S / 3)
 
     def note_loss(self) -> None:
