@@ -13,13 +13,19 @@ Item = TypeVar("Item")
 
 class Worklist(Generic[Item]):
     def __init__(
-        self, clock: Clock, work: Callable[[Item], None], *, vital: bool = False, favoured: bool = False
+        self,
+        clock: Clock,
+        work: Callable[[Item], None],
+        *,
+        vital: bool = False,
+        favoured: bool = False,
+        most: int = SLICE,
     ) -> None:
-        """A vital list does a whole slice in every step, however far behind the relay is.
+        """`most` is the size of a slice. A vital list does a whole one in every step, however far behind the relay is.
 
         A favoured list has a slice's time to itself in every step, where the others share one.
         """
-        self._work, self._is_vital, self._is_favoured = work, vital, favoured
+        self._work, self._is_vital, self._is_favoured, self._most = work, vital, favoured, most
         self._time_is_up_at = -math.inf  # by the stopwatch
         self._waiting: dict[Item, None] = {}  # oldest first
         self._clock = clock
@@ -48,7 +54,7 @@ class Worklist(Generic[Item]):
 
     def _do_a_slice(self) -> None:
         if self._slice_at != self._clock.now:
-            self._slice_at, self._left = self._clock.now, SLICE
+            self._slice_at, self._left = self._clock.now, self._most
             if self._is_favoured:
                 self._time_is_up_at = self._clock.stopwatch() + SLICE_S
         for item in list(islice(self._waiting, max(self._left, 0))):

@@ -40,8 +40,12 @@ class Expiry:
         while len(self.dormant) > c.MAX_DORMANT:
             self._forget(next(iter(self._refusals or self.dormant)), now)
         if now >= self._swept_at + c.FORGETTING_GAP_S:
+            last_swept_at, left = self._swept_at, c.STEP_ROWS
             while self._heap and self._heap[0][0] + c.LAST_READ_S <= now:
-                due, id = heappop(self._heap)
+                if not left:
+                    self._swept_at = last_swept_at
+                    return now
+                (due, id), left = heappop(self._heap), left - 1
                 if id in self._ending and self._ending[id][1] == due:
                     self._swept_at = now
                     self._forget(id, now)

@@ -1,0 +1,177 @@
+"""A home's side of its conversation with one run of one neighbour. `pipe` describes the messages."""
+
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
+from operator import attrgetter
+
+from airfare.protocol.encoding import encode
+from airfare.protocol.ledger.constants import (
+    BUCKET_ROWS,
+    CATCH_UP_PAGES,
+    MAX_KEPT_EPOCH,
+    STEP_FACTS,
+    WANTED_ROWS,
+    WINDOW,
+)
+from airfare.protocol.ledger.facts import GONE, PANELS, Bucket, Fact, Gone, Panel, Replica, Row, RowBucket, digest_of
+from airfare.protocol.ledger.pipe import CaughtUp, Facts, Held, Hello, Listing, Pipe, Sent, Wanted, batches
+from airfare.protocol.ledger.streams import Streams
+from airfare.protocol.transport.feed import Urgency
+from airfare.protocol.transport.message import Topic
+from airfare.protocol.transport.peer import Peer
+
+SCAN_COST = 8  # looking through a bucket for its changed rows takes about as long as sending this many
+
+
+class Conversation:
+    def __init__(self, peer: Peer, own_epoch: int, book: Streams, resume: Callable[[], None]) -> None:
+        """`resume` must call `read`."""
+        self.peer, self._book, self._facts = peer, book, book.facts
+        self.replica: Replica | None = None  # until the home has learned all that it has
+        self.is_failing = False
+        self.gets_all = False  # whether it has been sent every fact so far
+        self._held: Held | None = None
+        self._unread: list[RowBucket] = []  # the listed buckets in which it may have rows that the home lacks
+        self._wanted: deque[int] = deque()  # the number of rows in each unanswered `Wanted`
+        # What it is known to have, or to have been sent.
+        self._digests: dict[Bucket, int] = {}
+        self._gone: dict[int, tuple[Gone, ...]] = {}
+        self._listed: dict[RowBucket, dict[int, int]] = {}  # the digests of its rows, in the buckets that differed
+        self._changes = self._facts.changes  # in its other buckets, it has the first so many changes to the home's copy
+        self._later_changes: dict[RowBucket, int] = {}  # or these, in the buckets that a catch-up has since sent
+        self._caught_up: frozenset[int] = frozenset()  # the panels of which it has been told so
+        self._sent: deque[tuple[int, int]] = deque()  # how many pages make it hold each position
+        self._pipe = Pipe(peer, own_epoch, Topic.LEDGER, Topic.COPY, resume)
+        self._pipe.send([encode(Hello(self._facts.digests))])
+
+    @property
+    def is_live(self) -> bool:
+        return self.replica is not None and self.peer.link_is_up and not self.is_failing
+
+    @property
+    def may_catch_up(self) -> bool:
+        """Whether it lacks facts, and has confirmed enough of what it has been sent."""
+        return not self.gets_all and self._pipe.unconfirmed < CATCH_UP_PAGES
+
+    # From the neighbour
+
+    def read(self) -> None:
+        pipe, book = self._pipe, self._book
+        windows = pipe.received // (WINDOW // 4)
+        for message in pipe.receive(self._facts):
+            if isinstance(message, Fact):
+                pipe.is_broken = _epoch_of(message) > max(MAX_KEPT_EPOCH, book.epoch)
+                if not pipe.is_broken:
+                    book.learn(message)
+            elif isinstance(message, Listing) and self._held is None:
+                self._listed[message.bucket] = message.digests
+            elif isinstance(message, Held) and self._held is None:
+                self._held, self._digests = message, message.digests
+                # Each neighbour is asked in another order, so that an empty disk gets most rows only once.
+                self._unread = sorted(self._listed, key=lambda bucket: hash((self.peer.tag, bucket)))
+            elif isinstance(message, Sent) and self._wanted:
+                self._wanted.popleft()
+        if pipe.received // (WINDOW // 4) > windows:
+            pipe.confirm(pipe.received)
+        self._ask_for_rows()
+        if self._held and not (self.replica or self._unread or self._wanted or pipe.is_broken):
+            self.replica = Replica(self.peer.name, self._held.copy)
+            book.on_report(self.replica, self._held.current)
+        progress = pipe.progress
+        self.is_failing = progress.is_failing
+        while self.replica and self._sent and self._sent[0][0] <= progress.pages:
+            book.on_held(self.replica, self._sent.popleft()[1])
+
+    def _ask_for_rows(self) -> None:
+        facts, work = self._facts, 0
+        while self._unread and sum(self._wanted) < WANTED_ROWS:
+            if work >= 2 * STEP_FACTS:
+                self._pipe.resume_soon()
+                return
+            bucket = self._unread.pop()
+            if facts.digests.get(bucket) != self._digests.get(bucket):
+                run, differing = bucket[0], self._listed[bucket].items() - facts.row_digests(bucket).items()
+                if places := sorted(place for place, _ in differing if not facts.is_gone((run, place))):
+                    self._pipe.send([encode(Wanted(run, places))])
+                    self._wanted.append(len(places))
+                work += BUCKET_ROWS
+
+    # To the neighbour
+
+    def send_news(self, news: Sequence[bytes], read: frozenset[int]) -> None:
+        """Sends the latest changes to a replica that `gets_all`. One that has fallen behind catches up later."""
+        if self._pipe.unconfirmed >= WINDOW:
+            self.gets_all = False
+        else:
+            self._send_last(news, read)
+
+    def catch_up(self, read: frozenset[int]) -> None:
+        """Sends one step's share of what a replica lacks."""
+        facts, work = self._facts, 0
+        differing = facts.differences(self._digests)
+        kinds = [bucket for bucket in differing if isinstance(bucket, int) and bucket != GONE]
+        news = [*facts.facts(kinds), *self._take_ranges()]
+        self._digests.update((kind, facts.digests[kind]) for kind in kinds)
+        for bucket in (bucket for bucket in differing if isinstance(bucket, tuple)):
+            if work >= 2 * STEP_FACTS:
+                self._pipe.send(batches(news))
+                return
+            is_listed, rows = bucket in self._listed, self._take_rows(bucket)
+            news += rows
+            work += BUCKET_ROWS if is_listed else SCAN_COST + len(rows)
+        self.gets_all, self._listed, self._later_changes = True, {}, {}
+        self._send_last(list(batches(news)) or [encode(Facts([]))], read)
+
+    def send_panels(self) -> None:
+        """Tells any other neighbour who keeps the streams. One that has old rows also learns which are gone."""
+        if self._pipe.unconfirmed >= WINDOW:
+            return
+        panels = self._facts.digests.get(PANELS, 0)
+        news = list(self._facts.facts([PANELS])) if panels != self._digests.get(PANELS, 0) else []
+        if any(isinstance(bucket, tuple) for bucket in self._digests):
+            news += self._take_ranges()
+        self._pipe.send(batches(news), Urgency.LAZY)
+        self._digests[PANELS] = panels
+
+    def _send_last(self, messages: Sequence[bytes], read: frozenset[int]) -> None:
+        """These bring it up to the present position. It then has all that the `read` panels have committed."""
+        if not read <= self._caught_up:
+            messages, self._caught_up = [*messages, encode(CaughtUp(tuple(sorted(read))))], read
+        if messages:
+            self._pipe.send(messages)
+            self._sent.append((self._pipe.queued, self._book.position))
+        facts = self._facts
+        self._digests, self._gone, self._changes = dict(facts.digests), dict(facts.gone), facts.changes
+
+    def _take_ranges(self) -> list[Gone]:
+        """Returns the ranges of forgotten streams that it may lack, and counts them as sent."""
+        facts, news = self._facts, list[Gone]()
+        if (digest := facts.digests.get(GONE, 0)) != self._digests.get(GONE, 0):
+            for run, ranges in facts.gone.items():
+                if ranges is not (sent := self._gone.get(run, ())):
+                    news += sorted(set(ranges).difference(sent), key=attrgetter("first"))
+        self._gone, self._digests[GONE] = dict(facts.gone), digest
+        return news
+
+    def _take_rows(self, bucket: RowBucket) -> list[Row]:
+        """Returns the rows of a bucket that it may lack, and counts them as sent."""
+        facts, rows = self._facts, self._facts.rows_in(bucket)
+        if (listed := self._listed.pop(bucket, None)) is not None:
+            rows = [row for row in rows if listed.get(row.id[1]) != digest_of(row)]
+        elif bucket in self._digests:
+            changes = self._later_changes.get(bucket, self._changes)
+            rows = [row for row in rows if facts.changed_at[row.id] > changes]
+        self._digests[bucket], self._later_changes[bucket] = facts.digests[bucket], facts.changes
+        return rows
+
+
+def _epoch_of(fact: Fact) -> int:
+    return max(_epochs_in(fact), default=0)
+
+
+def _epochs_in(fact: Fact) -> Iterator[int]:
+    match fact:
+        case Panel():
+            yield from (lineup.epoch for lineup in fact.lineups)
+        case Row():
+            yield from (stamp[0] for stamp in (fact.born, fact.claim.stamp, fact.cap[0], fact.senders[0]))
