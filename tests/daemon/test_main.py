@@ -323,7 +323,7 @@ def test_a_disk_that_hangs_gives_no_ok_and_holds_up_no_cut(tmp_path, monkeypatch
             try:
                 capping = asyncio.create_task(shell.ask(Cap("news", 5000)))
                 await until(lambda: shell.trouble)
-                assert b"airfare_disk_failing 1" in render_metrics(shell)
+                assert b"airfare_disk_failing 1" in await render_metrics(shell)
                 shell.surveyed(replace(air.read()[0], links={"b": Link(0, 1000)}))
                 await until(lambda: shell.relay.session("news").grant.kbps == 500)
                 assert not capping.done() or capping.result().result is Result.UNAVAILABLE

@@ -1,5 +1,6 @@
 """The metrics of a home that waits for its neighbours, and the alerts that read metrics."""
 
+import asyncio
 import re
 from collections import Counter
 from pathlib import Path
@@ -8,6 +9,7 @@ from types import SimpleNamespace
 from prometheus_client.parser import text_string_to_metric_families
 
 from airfare.daemon.metrics import TALLIES, render_metrics
+from airfare.daemon.slices import Slices
 from tests.protocol.ledger.stars import STARTS, changes, crash, play, star, without_a_quorum
 from tests.protocol.meshes import start
 
@@ -17,9 +19,10 @@ ALERTS = (Path(__file__).parents[2] / "packaging" / "alerts.yml").read_text()
 def metrics_at(simulation, t):
     simulation.run_until(t)
     relay, tally = simulation.relay("h"), SimpleNamespace(**dict.fromkeys(TALLIES, 0))
-    followers, listing = SimpleNamespace(count=0), lambda: relay.sessions(partial=True)
-    shell = SimpleNamespace(status=relay.status, listing=listing, followers=followers, tally=tally, replies=Counter())
-    families = text_string_to_metric_families(render_metrics(shell).decode())
+    shell = SimpleNamespace(relay=relay, status=relay.status, tally=tally, replies=Counter(), slices=Slices())
+    shell.followers = SimpleNamespace(count=0)
+    shell.live_listing = lambda: relay.listing(simulation.hosts["h"].clock, with_ended=False)
+    families = text_string_to_metric_families(asyncio.run(render_metrics(shell)).decode())
     return {
         " ".join([sample.name, *sample.labels.values()]): sample.value
         for family in families

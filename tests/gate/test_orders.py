@@ -125,9 +125,9 @@ def test_a_stop_outlasts_restarts_of_the_gate_after_its_relay_has_forgotten_it(
         await until(lambda: path.exists() or not sees_the_stop, "the gate to save it", 10)
 
     async def while_the_gate_is_dead():
-        watch, sessions = GateWatch(), await home.sessions(partial=True)
+        watch = GateWatch()
         watch.expect(True)
-        watching = asyncio.create_task(watch.run(lambda: sessions, None, path))
+        watching = asyncio.create_task(watch.run(lambda: home.sessions(partial=True), None, path))
         await until(path.exists, "the relay to save it", 10)
         watching.cancel()
 

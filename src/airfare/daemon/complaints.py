@@ -67,8 +67,10 @@ class Complaints:
         def is_its(address: object) -> bool:
             return address is not None and any(address in network for network in networks)
 
-        own = (each for each in self._shell.listing() if is_its(address_of(each.stream.to)))
-        session = max((each for each in own if not each.grant.state.final), key=_importance, default=None)
+        own = await self._shell.slices.select(
+            lambda each: is_its(address_of(each.stream.to)), self._shell.live_listing()
+        )
+        session = max(own, key=_importance, default=None)
         setback = self._shell.setbacks.last(is_its)
         to = str(address_of(text.strip().partition("%")[0]) or _some_address(household.prefixes[0]))
         kbps, reply = await asyncio.gather(self._measure(household), self._ask_path(session))

@@ -3,8 +3,9 @@
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import islice
+from typing import TypeAlias
 
 from prometheus_client import REGISTRY, Metric, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
@@ -13,13 +14,15 @@ from prometheus_client.registry import Collector
 from airfare.daemon.setbacks import Setbacks, address_of
 from airfare.daemon.settings import Settings
 from airfare.daemon.shell import Shell
+from airfare.daemon.slices import TURN_ITEMS
 from airfare.model.figures import LinkFigures, link_figures
 from airfare.model.gate import GateReport, GateStatus, Reason
 from airfare.model.households import SetbackKind
-from airfare.model.status import SessionStatus, SettingsStatus
+from airfare.model.status import RelayStatus, SessionStatus, SettingsStatus
 from airfare.model.stream import Result, State
 
 SETBACK_S, MAX_SETBACKS = 300, 200  # A household's setback is shown for longer than any gap between scrapes.
+PAGE_SAMPLES = 64
 LINK_FIGURES = {
     "capacity_kbps": "Capacity of a busy or limited link, at its slowest part",
     "guess_kbps": "The first guess from which that was learned",
@@ -37,56 +40,105 @@ TALLIES = {
     "thins": "Changes in the thinning of streams that cross this relay",
 }
 
+_Labels: TypeAlias = tuple[str, ...]
 
-def render_metrics(shell: Shell, settings: Settings | None = None) -> bytes:
-    return generate_latest(_Metrics(shell, settings))
+
+async def render_metrics(shell: Shell, settings: Settings | None = None) -> bytes:
+    """A gateway has samples for thousands of households, so it both sums and writes them in slices."""
+    status, sums = shell.status(), _Sums(settings, Counter({State.STOPPED: shell.relay.ended_streams}))
+    await shell.slices.map(sums.add, shell.live_listing())
+    texts = await shell.slices.map(_text, _pages(_families(shell, status, sums)), most=TURN_ITEMS // PAGE_SAMPLES)
+    return b"".join(texts)
 
 
 @dataclass
-class _Metrics(Collector):
-    shell: Shell
-    settings: Settings | None
+class _Sums:
+    """Measured rates are summed by destination and by household, because streams' names are short-lived."""
 
-    def collect(self) -> Iterator[Metric]:
-        shell = self.shell
-        status, sessions = shell.status(), shell.listing()
-        grants = [session.grant for session in sessions]
-        states, alive = Counter(grant.state for grant in grants), sum(status.neighbours.values())
-        neighbours = {"alive": alive, "silent": len(status.neighbours) - alive}
-        yield _gauge("build_info", "Always 1, with the version of airfare as a label", "version", {status.version: 1})
-        yield GaugeMetricFamily("airfare_healthy", "1 while its health check passes", status.trouble is None)
-        yield GaugeMetricFamily("airfare_ready", "1 once the relay has caught up with its replicas", status.ready)
-        yield GaugeMetricFamily("airfare_replicas", "Relays that keep a copy of its sessions", len(status.replicas))
-        yield GaugeMetricFamily(
-            "airfare_missing_voters", "Absent relays without which it can save nothing", len(status.missing_voters)
-        )
-        yield GaugeMetricFamily("airfare_disk_failing", "1 while its disk refuses writes or hangs", status.disk_failing)
-        yield GaugeMetricFamily("airfare_streams_in_doubt", "Streams that wait for a copy", len(status.in_doubt))
-        yield GaugeMetricFamily("airfare_followers", "Subscriptions to grants", shell.followers.count)
-        yield GaugeMetricFamily("airfare_price", "Sum of the prices that it holds", status.price_total)
-        yield GaugeMetricFamily("airfare_granted_kbps", "Sum of its streams' rates", sum(g.kbps for g in grants))
-        yield _gauge("streams", "Streams whose home this is", "state", {state: states[state] for state in State})
-        yield _gauge("neighbours", "Relays that the radio hears", "state", neighbours)
-        yield GaugeMetricFamily("airfare_unreadable", "Relays in earshot that it cannot decode", len(status.unreadable))
-        yield GaugeMetricFamily(
-            "airfare_short_of_processor", "1 while it keeps running late", status.short_of_processor
-        )
-        yield GaugeMetricFamily(
-            "airfare_turn_gap_seconds", "For which it holds back news that can wait", status.turn_gap_s
-        )
-        duplicates = dict.fromkeys([*status.radio.duplicate_names, *status.duplicate_names], 1)
-        yield _gauge("duplicate_name", "1 for each name that two relays use", "name", duplicates)
-        yield from _gate_metrics(status.gate)
-        yield from _delivery_metrics(sessions)
-        if self.settings:
-            yield from _settings_metrics(self.settings.status)
-            yield from _household_metrics(self.settings, sessions, shell.setbacks)
-        yield from _link_metrics(link_figures(status))
-        for name, meaning in TALLIES.items():
-            yield CounterMetricFamily(f"airfare_{name}", meaning, getattr(shell.tally, name))
-        yield _counter("dropped_datagrams", "Control datagrams dropped", "reason", status.dropped)
-        yield _counter("replies", "Requests answered", "result", {str(each): shell.replies[each] for each in Result})
-        yield from REGISTRY.collect()
+    settings: Settings | None
+    states: Counter[State]
+    granted_kbps: float = 0
+    granted_to: dict[_Labels, float] = field(default_factory=lambda: defaultdict(float))
+    delivered_to: dict[_Labels, float] = field(default_factory=lambda: defaultdict(float))
+    delivered_to_household: dict[_Labels, float] = field(default_factory=lambda: defaultdict(float))
+
+    def add(self, session: SessionStatus) -> None:
+        self.states[session.grant.state] += 1
+        self.granted_kbps += session.grant.kbps
+        if session.delivered_kbps is not None:
+            self.granted_to[session.stream.to,] += session.grant.kbps
+            self.delivered_to[session.stream.to,] += session.delivered_kbps
+            if self.settings and (address := address_of(session.stream.to)):
+                household = self.settings.household_at(address)
+                self.delivered_to_household[household.prefixes[0], household.name] += session.delivered_kbps
+
+
+@dataclass
+class _Page(Collector):
+    """A family, or some of the samples of a large one."""
+
+    family: Metric
+    is_first: bool = True
+
+    def collect(self) -> Iterable[Metric]:
+        return [self.family]
+
+
+def _pages(families: Iterable[Metric | Iterator[_Page]]) -> Iterator[_Page]:
+    for each in families:
+        yield from [_Page(each)] if isinstance(each, Metric) else each
+
+
+def _large_gauge(name: str, meaning: str, labels: Sequence[str], values: Mapping[_Labels, float]) -> Iterator[_Page]:
+    samples = iter(values.items())
+    for first in range(0, len(values) or 1, PAGE_SAMPLES):
+        family = GaugeMetricFamily(f"airfare_{name}", meaning, labels=labels)
+        for key, value in islice(samples, PAGE_SAMPLES):
+            family.add_metric(key, value)
+        yield _Page(family, is_first=not first)
+
+
+def _text(page: _Page) -> bytes:
+    """Only a family's first page keeps the two lines that give its meaning and its type."""
+    text = generate_latest(page)
+    return text if page.is_first else text.split(b"\n", 2)[2]
+
+
+def _families(shell: Shell, status: RelayStatus, sums: _Sums) -> Iterator[Metric | Iterator[_Page]]:
+    states, alive = sums.states, sum(status.neighbours.values())
+    neighbours = {"alive": alive, "silent": len(status.neighbours) - alive}
+    yield _gauge("build_info", "Always 1, with the version of airfare as a label", "version", {status.version: 1})
+    yield GaugeMetricFamily("airfare_healthy", "1 while its health check passes", status.trouble is None)
+    yield GaugeMetricFamily("airfare_ready", "1 once the relay has caught up with its replicas", status.ready)
+    yield GaugeMetricFamily("airfare_replicas", "Relays that keep a copy of its sessions", len(status.replicas))
+    yield GaugeMetricFamily(
+        "airfare_missing_voters", "Absent relays without which it can save nothing", len(status.missing_voters)
+    )
+    yield GaugeMetricFamily("airfare_disk_failing", "1 while its disk refuses writes or hangs", status.disk_failing)
+    yield GaugeMetricFamily("airfare_streams_in_doubt", "Streams that wait for a copy", len(status.in_doubt))
+    yield GaugeMetricFamily("airfare_followers", "Subscriptions to grants", shell.followers.count)
+    yield GaugeMetricFamily("airfare_price", "Sum of the prices that it holds", status.price_total)
+    yield GaugeMetricFamily("airfare_granted_kbps", "Sum of its streams' rates", sums.granted_kbps)
+    yield _gauge("streams", "Streams whose home this is", "state", {state: states[state] for state in State})
+    yield _gauge("neighbours", "Relays that the radio hears", "state", neighbours)
+    yield GaugeMetricFamily("airfare_unreadable", "Relays in earshot that it cannot decode", len(status.unreadable))
+    yield GaugeMetricFamily("airfare_short_of_processor", "1 while it keeps running late", status.short_of_processor)
+    yield GaugeMetricFamily("airfare_turn_gap_seconds", "For which it holds back news that can wait", status.turn_gap_s)
+    duplicates = dict.fromkeys([*status.radio.duplicate_names, *status.duplicate_names], 1)
+    yield _gauge("duplicate_name", "1 for each name that two relays use", "name", duplicates)
+    yield from _gate_metrics(status.gate)
+    meaning = "Granted to the measured streams to a destination"
+    yield _large_gauge("destination_granted_kbps", meaning, ["to"], sums.granted_to)
+    yield _large_gauge("destination_delivered_kbps", "What those streams deliver", ["to"], sums.delivered_to)
+    if sums.settings:
+        yield from _settings_metrics(sums.settings.status)
+        yield from _household_metrics(sums.settings, sums, shell.setbacks)
+    yield from _link_metrics(link_figures(status))
+    for name, meaning in TALLIES.items():
+        yield CounterMetricFamily(f"airfare_{name}", meaning, getattr(shell.tally, name))
+    yield _counter("dropped_datagrams", "Control datagrams dropped", "reason", status.dropped)
+    yield _counter("replies", "Requests answered", "result", {str(each): shell.replies[each] for each in Result})
+    yield from REGISTRY.collect()
 
 
 def _gate_metrics(gate: GateStatus | None) -> Iterator[Metric]:
@@ -115,42 +167,18 @@ def _settings_metrics(status: SettingsStatus) -> Iterator[Metric]:
     yield GaugeMetricFamily("airfare_listed_households", "Households in the file in force", status.households)
 
 
-def _household_metrics(settings: Settings, sessions: Sequence[SessionStatus], setbacks: Setbacks) -> Iterator[Metric]:
+def _household_metrics(settings: Settings, sums: _Sums, setbacks: Setbacks) -> Iterator[Metric | Iterator[_Page]]:
     """Only households that have a stream or a recent setback have samples, so a long file adds none."""
     counts = {kind.value: setbacks.counts[kind] for kind in SetbackKind}
     yield _counter("setbacks", "Refusals, stalls and preemptions of its streams", "kind", counts)
-    delivered: defaultdict[tuple[str, str], float] = defaultdict(float)
-    for session in sessions:
-        if session.delivered_kbps is not None and (address := address_of(session.stream.to)):
-            household = settings.household_at(address)
-            delivered[household.prefixes[0], household.name] += session.delivered_kbps
-    latest: dict[tuple[str, str, str], float] = {}
+    latest: dict[_Labels, float] = {}
     for address, setback in islice(reversed(setbacks.latest.items()), MAX_SETBACKS):
         if time.monotonic() - setback.at < SETBACK_S:
             household = settings.household_at(address)
             latest[household.prefixes[0], household.name, setback.kind.value] = 1
-    for name, meaning, labels, values in (
-        ("delivered_kbps", "What a household's streams deliver", ["household", "name"], delivered),
-        ("setback", "1 for five minutes after a household's setback", ["household", "name", "kind"], latest),
-    ):
-        family = GaugeMetricFamily(f"airfare_household_{name}", meaning, labels=labels)
-        for key, value in values.items():
-            family.add_metric(key, value)
-        yield family
-
-
-def _delivery_metrics(sessions: Sequence[SessionStatus]) -> Iterable[Metric]:
-    """Returns the rates of measured streams. They are summed by destination, because stream names are short-lived."""
-    granted: defaultdict[str, float] = defaultdict(float)
-    delivered: defaultdict[str, float] = defaultdict(float)
-    for session in sessions:
-        if session.delivered_kbps is not None:
-            granted[session.stream.to] += session.grant.kbps
-            delivered[session.stream.to] += session.delivered_kbps
-    return (
-        _gauge("destination_granted_kbps", "Granted to the measured streams to a destination", "to", granted),
-        _gauge("destination_delivered_kbps", "What those streams deliver", "to", delivered),
-    )
+    labels, delivered = ["household", "name"], sums.delivered_to_household
+    yield _large_gauge("household_delivered_kbps", "What a household's streams deliver", labels, delivered)
+    yield _large_gauge("household_setback", "1 for five minutes after a household's setback", [*labels, "kind"], latest)
 
 
 def _link_metrics(links: Mapping[str, LinkFigures]) -> Iterator[Metric]:

@@ -13,8 +13,9 @@ from airfare.radio.base import Sighting
 from airfare.radio.settings import MAX_CHANNEL, LinuxSettings
 
 
-def summarize(shell: Shell, settings: Settings) -> Summary:
-    config = settings.config
+async def summarize(shell: Shell, settings: Settings) -> Summary:
+    config, is_incomplete = settings.config, not shell.relay.lists_all or bool(shell.relay.in_doubt)
+    streams = await shell.slices.map(_stream, shell.listing())
     return Summary(
         name=shell.name,
         version=__version__,
@@ -24,8 +25,8 @@ def summarize(shell: Shell, settings: Settings) -> Summary:
         gate=shell.gate.status,
         settings=settings.status,
         links=tuple(_links(shell)),
-        streams=tuple(map(_stream, shell.listing())),
-        incomplete=not shell.relay.lists_all or bool(shell.relay.in_doubt),
+        streams=tuple(streams),
+        incomplete=is_incomplete,
     )
 
 

@@ -159,7 +159,7 @@ async def _run(world: World, config: Config, founding: bool) -> None:
 
 
 def _stamp_listings(world: World, shell: Shell) -> None:
-    def stamped() -> list[SessionStatus]:
+    def stamped() -> Iterator[SessionStatus]:
         world.listed_at[world.index[shell.name]] = world.stamp()
         return listing()
 
