@@ -9,7 +9,6 @@ from airfare.protocol.ledger.constants import (
     BUCKET_ROWS,
     CATCH_UP_PAGES,
     MAX_KEPT_EPOCH,
-    STEP_FACTS,
     WANTED_ROWS,
     WINDOW,
 )
@@ -19,8 +18,6 @@ from airfare.protocol.ledger.streams import Streams
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.message import Topic
 from airfare.protocol.transport.peer import Peer
-
-SCAN_COST = 8  # looking through a bucket for its changed rows takes about as long as sending this many
 
 
 class Conversation:
@@ -85,7 +82,7 @@ class Conversation:
     def _ask_for_rows(self) -> None:
         facts, work = self._facts, 0
         while self._unread and sum(self._wanted) < WANTED_ROWS:
-            if work >= 2 * STEP_FACTS:
+            if self._pipe.must_pause(work):
                 self._pipe.resume_soon()
                 return
             bucket = self._unread.pop()
@@ -113,12 +110,12 @@ class Conversation:
         news = [*facts.facts(kinds), *self._take_ranges()]
         self._digests.update((kind, facts.digests[kind]) for kind in kinds)
         for bucket in (bucket for bucket in differing if isinstance(bucket, tuple)):
-            if work >= 2 * STEP_FACTS:
+            if self._pipe.must_pause(work):
                 self._pipe.send(batches(news))
                 return
             is_listed, rows = bucket in self._listed, self._take_rows(bucket)
             news += rows
-            work += BUCKET_ROWS if is_listed else SCAN_COST + len(rows)
+            work += BUCKET_ROWS if is_listed else 1 + len(rows)
         self.gets_all, self._listed, self._later_changes = True, {}, {}
         self._send_last(list(batches(news)) or [encode(Facts([]))], read)
 
