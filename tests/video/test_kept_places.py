@@ -15,6 +15,7 @@ from tests.video.home import Home, fetch, in_a_loop, origin, server, until, unti
 from tests.video.test_interventions import TERMS, after_a_restart
 from tests.video.test_streams import NarrowPath, write_one_rendition
 from tests.video.test_true_bookings import last_base_kbps, server_of, write_lone_playlist
+from tests.video.titles import index_segment
 
 
 @pytest.fixture
@@ -100,6 +101,7 @@ async def test_a_viewer_keeps_its_stream_while_the_server_behind_the_origin_is_d
 
     monkeypatch.setattr("airfare_video.sources.outage.UNANSWERED_S", 0)
     is_down = False
+    index_segment(title / "low-01.m4s")
     async with server(files) as url, origin(url, home := Home(), terms=Terms(idle_s=3)) as player:
         await until_told(player, "Airfare-State", "active", "/low-01.m4s")
         is_down = True
@@ -152,6 +154,7 @@ async def test_a_viewer_that_has_left_gives_its_air_back_although_the_server_fai
 
     monkeypatch.setattr("airfare_video.sources.outage.UNANSWERED_S", 0)
     monkeypatch.setattr("airfare_video.viewers.audience.LOOKUP_S", 0)
+    index_segment(title / "low-01.m4s")
     async with server(files) as url, origin(url, home := Home(), terms=Terms(idle_s=1)) as player:
         await fetch(player, "/low-01.m4s")
         while home.running():
@@ -214,7 +217,7 @@ async def test_a_viewer_keeps_its_stream_while_the_server_hangs_in_the_middle_of
 
     has_ended = asyncio.Event()
     async with server(half_a_file) as url, origin(url, home := Home(), terms=Terms(idle_s=2)) as player:
-        await (await player.get("/film/1.ts")).content.readexactly(1000)
+        await (await player.get("/film/1.mp4")).content.readexactly(1000)
         await asyncio.sleep(6)
         is_running = bool(home.running())
         has_ended.set()

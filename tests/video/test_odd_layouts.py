@@ -17,7 +17,7 @@ from airfare_video.viewers.chooser import Chooser
 from tests.video.home import Home, fetch, in_a_loop, links, origin, root
 from tests.video.layouts import LAYOUTS
 from tests.video.test_layouts import frames, serving
-from tests.video.titles import box, init, segment
+from tests.video.titles import box, init, segment, transport_stream
 
 HLS = "-f hls -hls_time 0.9 -hls_playlist_type vod"
 TS = f"{HLS} -master_pl_name master.m3u8 -var_stream_map 'v:0 v:1' %v.m3u8"
@@ -169,7 +169,7 @@ async def test_a_lone_playlist_whose_segments_have_their_own_folder_plays_on_aft
     (tmp_path / "index.m3u8").write_text("#EXTM3U\n#EXTINF:2,\nday%201/0.ts\n#EXT-X-ENDLIST\n")
     for folder in "day 1", "private":
         (tmp_path / folder).mkdir()
-        (tmp_path / folder / "0.ts").write_bytes(b"media")
+        (tmp_path / folder / "0.ts").write_bytes(transport_stream())
     async with serving(tmp_path, proxied=False) as player:
         assert (await player.get("/private/0.ts")).status == 404
-        assert await fetch(player, "/day%201/0.ts") == b"media"
+        assert await fetch(player, "/day%201/0.ts") == transport_stream()

@@ -5,7 +5,7 @@ from aiohttp import web
 
 from airfare_video.sources.catalogue import Catalogue
 from airfare_video.sources.folder import Folder
-from tests.video.home import Home, fetch, in_a_loop, origin, server, until
+from tests.video.home import Home, fetch, in_a_loop, links, origin, server, until
 from tests.video.test_interventions import TERMS
 from tests.video.test_streams import write_one_rendition
 from tests.video.test_true_bookings import last_base_kbps, server_of, write_light_master, write_lone_playlist
@@ -56,9 +56,10 @@ async def test_a_live_player_that_resumes_at_its_top_variant_after_it_was_forgot
     variants = (f"#EXT-X-STREAM-INF:BANDWIDTH={kbps}000\n{kbps}.m3u8\n" for kbps in (400, 1600))
     (tmp_path / "master.m3u8").write_text("#EXTM3U\n" + "".join(variants))
     async with server_of(tmp_path) as url, origin(url, home := Home(), terms=TERMS) as player:
-        await fetch(player, "/master.m3u8"), await player.head("/1600.ts"), await player.post("/master.m3u8")
+        _, top = await links(player, "/master.m3u8")
+        await player.head("/1600.ts"), await player.post("/master.m3u8")
         await until(lambda: not home.running())
-        await fetch(player, "/1600.m3u8"), await player.head("/1600.ts")
+        await fetch(player, top), await player.head("/1600.ts")
     assert (len(home.starts), last_base_kbps(home)) == (2, 500)
 
 

@@ -10,7 +10,7 @@ from aiohttp import web
 
 from airfare_video.sources.catalogue import FRESH_S
 from tests.video.home import Home, fetch, in_a_loop, links, origin, server
-from tests.video.titles import MASTER, segment
+from tests.video.titles import MASTER, index_segment, segment
 
 FFMPEG = {"User-Agent": "Lavf/59"}
 SIGNED, SERVER_CHOSEN = "/manifest.mpd?signature=1", "/manifest.auto.m3u8?signature=1"
@@ -73,11 +73,12 @@ async def test_a_film_whose_manifests_url_has_expired_cannot_be_opened_again(tit
 
 @in_a_loop
 async def test_a_film_whose_manifests_url_has_expired_plays_on_after_the_origins_restart(title):
+    content = index_segment(title / "low-09.m4s")
     async with expiring(title) as (player, expire, url):
         link = await last_segment(player)
         await expire()
         async with origin(url, Home()) as restarted:
-            assert await fetch(restarted, link, headers=FFMPEG) == segment("low", 9)
+            assert await fetch(restarted, link, headers=FFMPEG) == content
 
 
 @in_a_loop

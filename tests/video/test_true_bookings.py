@@ -1,18 +1,20 @@
 """The origin books the base layer of what it sends, and whoever is watching keeps their place."""
 
 import asyncio
+from contextlib import AsyncExitStack
 from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
 
 from airfare.model.stream import State
+from airfare_video.packager import ffmpeg
 from airfare_video.sources.catalogue import Catalogue
 from airfare_video.sources.folder import Folder
 from airfare_video.viewers.bid import Bid
 from airfare_video.viewers.booking import Status
 from airfare_video.viewers.viewer import Viewer
-from tests.video.home import Home, fetch, in_a_loop, origin, server, until, until_told
+from tests.video.home import Home, fetch, in_a_loop, links, origin, server, until, until_told
 from tests.video.test_households import two_screens
 from tests.video.test_interventions import TERMS, after_a_restart
 from tests.video.test_streams import NarrowPath, write_one_rendition
@@ -129,13 +131,37 @@ def test_a_still_scene_does_not_cap_a_stream_below_the_rendition_that_the_origin
     assert viewer.wanted_kbps(granted_kbps=3950) == 1000
 
 
-@pytest.mark.xfail(strict=True, reason="A server cannot be asked which manifest lists a segment.")
+@pytest.mark.parametrize(
+    ("packaging", "files"),
+    [
+        (["-f", "dash", "-seg_duration", "2", "film.mpd"], ["chunk-stream1-00002.m4s", "chunk-stream0-00002.m4s"]),
+        (["-f", "hls", "-hls_time", "2", "-hls_segment_type", "fmp4", "film.m3u8"], ["init.mp4", "film1.m4s"]),
+        (["-f", "hls", "-hls_time", "2", "film.m3u8"], ["film1.ts"]),
+    ],
+    ids=["DASH, sound first", "HLS in MP4", "HLS in TS"],
+)
 @in_a_loop
-async def test_a_segment_from_a_server_is_booked_truly_although_nobody_remembers_its_title(tmp_path):
-    write_one_rendition(tmp_path / "film", 1_540_000)
+async def test_a_segment_from_a_server_is_booked_at_its_own_rate_if_nobody_remembers_its_title(
+    tmp_path, packaging, files
+):
+    inputs = "-f lavfi -i testsrc2=s=320x180:r=25,noise=alls=40:allf=t -f lavfi -i sine -t 6 -g 50 -sc_threshold 0"
+    encoding = "-c:v libx264 -preset ultrafast -b:v 1600k -maxrate 1600k -bufsize 800k"
+    ffmpeg.run([*inputs.split(), *encoding.split(), *packaging[:-1], str(tmp_path / packaging[-1])])
+    true_kbps = (tmp_path / files[-1]).stat().st_size / 125 / 2
     async with server_of(tmp_path) as url, origin(url, home := Home(), terms=TERMS) as player:
-        await fetch(player, "/film/low-02.m4s")
-    assert last_base_kbps(home) == 2000
+        for name in files:
+            await player.head(f"/{name}")
+        await until(lambda: last_base_kbps(home) > 1000)
+    assert last_base_kbps(home) == pytest.approx(1.25 * true_kbps, rel=0.06)
+
+
+@pytest.mark.parametrize("name", ["low-02.m4s", "encrypted.ts"])
+@in_a_loop
+async def test_a_segment_that_shows_no_rate_is_turned_away_if_nobody_remembers_its_title(title, name):
+    (title / "encrypted.ts").write_bytes(bytes(5000))
+    async with server_of(title) as url, origin(url, home := Home(), terms=TERMS) as player:
+        response = await player.get(f"/{name}")
+        assert (response.status, "Open the video again" in await response.text(), home.starts) == (404, True, {})
 
 
 @in_a_loop
@@ -240,9 +266,10 @@ async def test_a_rendition_in_another_folder_does_not_become_the_base_layer_afte
     (tmp_path / "master.m3u8").write_text("#EXTM3U\n" + "".join(variants))
     async with server_of(tmp_path) as url:
         async with origin(url, home := Home(), terms=TERMS) as player:
-            await fetch(player, "/master.m3u8"), await player.head("/400/a.ts")
+            _, high = await links(player, "/master.m3u8")
+            await player.head("/400/a.ts")
         async with origin(url, home := after_a_restart(home), terms=TERMS) as player:
-            await player.head("/400/a.ts"), await fetch(player, "/1600/a.m3u8"), await fetch(player, "/1600/a.ts")
+            await player.head("/400/a.ts"), await fetch(player, high.relative()), await fetch(player, "/1600/a.ts")
     assert last_base_kbps(home) == 500
 
 
@@ -377,7 +404,6 @@ async def test_a_new_viewer_of_a_lone_channel_is_booked_at_its_present_bitrate(t
             assert last_base_kbps(home) == 1.25 * kbps
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It asks for the same URLs as a player that resumes.")
 @in_a_loop
 async def test_a_variant_that_is_opened_by_itself_after_its_channel_is_booked_at_its_own_rate(tmp_path):
     for kbps in 400, 1600:
@@ -390,3 +416,28 @@ async def test_a_variant_that_is_opened_by_itself_after_its_channel_is_booked_at
         await until(lambda: not home.running())
         await fetch(player, "/1600.m3u8"), await player.head("/1600.ts")
         assert last_base_kbps(home) == 2000
+
+
+@pytest.mark.parametrize("is_film", [False, True], ids=["channel", "film"])
+@pytest.mark.parametrize("is_served", [False, True], ids=["folder", "server"])
+@pytest.mark.parametrize("is_in_its_title", [False, True], ids=["by itself", "from its title"])
+@pytest.mark.parametrize("has_restarted", [False, True], ids=["while watching", "at a new origin"])
+@in_a_loop
+async def test_only_a_player_that_has_a_variant_from_its_title_is_booked_with_that_titles_base_layer(
+    tmp_path, is_film, is_served, is_in_its_title, has_restarted
+):
+    for kbps in 400, 1600:
+        write_lone_playlist(path := tmp_path / f"{kbps}.m3u8", kbps)
+        path.write_text(path.read_text() + "#EXT-X-ENDLIST\n" * is_film)
+    variants = (f"#EXT-X-STREAM-INF:BANDWIDTH={kbps}000\n{kbps}.m3u8\n" for kbps in (400, 1600))
+    (tmp_path / "master.m3u8").write_text("#EXTM3U\n" + "".join(variants))
+    async with server_of(tmp_path) as url, AsyncExitStack() as stack:
+        source = url if is_served else tmp_path
+        player = await stack.enter_async_context(origin(source, home := Home()))
+        _, high = await links(player, "/master.m3u8")
+        await fetch(player, "/400.ts")
+        if has_restarted:
+            player = await stack.enter_async_context(origin(source, home := Home()))
+        await fetch(player, high.relative() if is_in_its_title else "/1600.m3u8"), await player.head("/1600.ts")
+        await asyncio.sleep(0.6 * is_in_its_title)  # Nothing changes then.
+        await until(lambda: last_base_kbps(home) == (500 if is_in_its_title else 2000))

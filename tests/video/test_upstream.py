@@ -24,7 +24,7 @@ from airfare_video.sources.server import Server
 from airfare_video.sources.village import held
 from tests.video.home import Home, fetch, in_a_loop, origin, root, segments_of, until
 from tests.video.home import server as plain_server
-from tests.video.titles import segment, write_title
+from tests.video.titles import index_segment, segment, write_title
 
 MASTER = """#EXTM3U
 #EXT-X-STREAM-INF:BANDWIDTH=3200000,RESOLUTION=1280x720
@@ -87,7 +87,7 @@ async def server(title, asked):
 async def test_an_hls_server_is_paced_by_the_ladder_in_its_manifest_and_every_url_leads_back_to_the_origin(title):
     async with server(title, asked := []) as url, origin(url, home := Home()) as player:
         master = (await fetch(player, "/to/mill/film/master.m3u8?key=k")).decode().split()
-        assert (master[2], master[4]) == ("low.m3u8?key=k", "high.m3u8?key=k")
+        assert (master[2], master[4]) == ("low.m3u8?key=k", "high.m3u8?key=k&airfare-of=/film/master.m3u8%3Fkey%3Dk")
         assert b"\n./../chunks/high-0.ts?key=k\n" in await fetch(player, f"/to/mill/film/{master[4]}")
         assert await fetch(player, "/to/mill/chunks/high-0.ts?key=k&CMCD=su") == b"high-0.ts"
         [steered] = await segments_of(player, "/to/mill/film/master.auto.m3u8?key=k")
@@ -108,8 +108,9 @@ async def test_a_dash_server_gains_hls_and_keeps_its_redirects_and_byte_ranges(t
 
 @in_a_loop
 async def test_a_film_goes_on_through_an_origin_that_never_saw_its_manifest(title):
+    content = index_segment(title / "low-05.m4s")
     async with server(title, []) as url, origin(url, Home()) as player:
-        assert await fetch(player, "/dash/low-05.m4s") == segment("low", 5)
+        assert await fetch(player, "/dash/low-05.m4s") == content
 
 
 @pytest.mark.parametrize(
@@ -141,9 +142,10 @@ async def test_a_dead_or_slow_server_is_a_clear_error(title):
 
 @in_a_loop
 async def test_a_slow_title_holds_up_no_other(title):
+    content = index_segment(title / "low-01.m4s")
     async with server(title, []) as url, origin(url, Home()) as player:
         waiting = [asyncio.create_task(player.get(f"/slow.m3u8?{number}")) for number in range(50)]
-        assert await fetch(player, "/dash/low-01.m4s") == segment("low", 1)
+        assert await fetch(player, "/dash/low-01.m4s") == content
         for task in waiting:
             task.cancel()
 

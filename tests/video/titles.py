@@ -1,6 +1,7 @@
 """A made-up title, whose segments say what they are. Its layers are 500, 1000 and 3950 kbps."""
 
 import asyncio
+import struct
 from pathlib import Path
 
 from airfare_video.manifests.title import Title
@@ -77,6 +78,23 @@ def segment(track: str, number: int, late: int = 0, is_closed: bool = True) -> b
         return box(b"moof", box(b"traf", box(b"tfhd", bytes(8)) + box(b"tfdt", time) + box(b"trun", run)))
 
     return moof(len(moof(0)) + 8) + box(b"mdat", frame)
+
+
+def index_segment(path: Path, kbps: int = 400) -> bytes:
+    """Puts a `sidx` box first, as ffmpeg does, so that the segment shows its rate with no manifest."""
+    content = path.read_bytes()
+    index = struct.pack(">8xI10xHII4x", 125 * kbps, 1, len(content), len(content))
+    path.write_bytes(box(b"sidx", index) + content)
+    return path.read_bytes()
+
+
+def transport_stream(kbps: int = 400) -> bytes:
+    """Two packets, whose time stamps are so far apart that it has about that rate."""
+
+    def packet(ticks: int) -> bytes:
+        return (b"G\x41\0\x10\0\0\1\xe0\0\0\x80\x80\5\x21\0\1" + (2 * ticks + 1).to_bytes(2)).ljust(188)
+
+    return packet(0) + packet(2 * 188 * 720 // kbps + 1)
 
 
 def _parameters(track: str) -> bytes:

@@ -7,6 +7,7 @@ For `film/manifest.mpd`:
     film/manifest.mpd.track-2.m3u8               the playlist of one track
     film/manifest.mpd.track-auto.m3u8            the playlist of the steered track
     film/low-17.m4s?airfare-auto=...             a segment of the lowest rendition, or a better one in its place
+    film/high.m3u8?airfare-of=...                a variant, for a player that has read the playlist of them all
 
 A title in HLS has its own playlists. Its steered track is the lowest rendition's playlist, with `airfare-auto` too.
 """
@@ -27,6 +28,9 @@ _ESCAPE = re.compile(r"%([\da-fA-F]{2})")
 _UNRESERVED = string.ascii_letters + string.digits + "-._~"
 _DELIMITERS = "!$&'()*+,;=:@"
 """A server may read these differently if they are percent-encoded."""
+
+VARIANT_OF = "airfare-of"
+"""In a variant's URL, the ref of its title. Without it, the player knows no lower rendition to fall back on."""
 
 
 class Role(StrEnum):
@@ -97,6 +101,17 @@ class TrackName(NamedTuple):
     def parse(cls, ref: str) -> "TrackName | None":
         found = _TRACK.fullmatch(path_of(ref))
         return cls(found[1] + _query(ref), None if found[2] == "auto" else int(found[2])) if found else None
+
+
+def as_variant(url: str, title: str) -> str:
+    return with_query(url, f"{VARIANT_OF}={quote(title, errors='surrogateescape')}")
+
+
+def title_of_variant(query: Mapping[str, str]) -> str | None:
+    """Raises Missing if the origin cannot have written it."""
+    if (title := query.get(VARIANT_OF)) is not None and (title[:1] != "/" or "/." in unquote(path_of(title))):
+        raise Missing
+    return title
 
 
 def sources_of(ref: str) -> list[str]:

@@ -21,14 +21,14 @@ def read_cut(head: bytes) -> Cut | None:
         packet = head[offset : offset + PACKET_BYTES]
         if packet[0] != _SYNC:
             return None
-        payload = packet[5 + packet[4] if packet[3] & _HAS_ADAPTATION else 4 :]
+        payload = _payload(packet)
         if (kind := streams.get(int.from_bytes(packet[1:3]) & 0x1FFF)) in _CODECS:
             if picture and packet[1] & _BEGINS_UNIT:
                 break
             picture += payload
         elif kind is None and not streams and payload and packet[1] & _BEGINS_UNIT:
             streams = _streams(payload[1 + payload[0] :])
-    if len(picture) < 14 or picture[:3] != b"\0\0\1" or not picture[7] & _HAS_TIME:
+    if not _has_time(picture):
         return None
     codec = next(_CODECS[kind] for kind in streams.values() if kind in _CODECS)
     starts = [found.start(1) for found in _NAL_HEADER.finditer(picture, 9 + picture[8])]
@@ -38,10 +38,35 @@ def read_cut(head: bytes) -> Cut | None:
     looks = (read_look(codec, picture[start:]) for start in starts if has_parameters(codec, [picture[start]]))
     if (look := next(looks, Look())) is None:
         return None
-    high, middle, low = picture[9] >> 1 & 7, int.from_bytes(picture[10:12]) >> 1, int.from_bytes(picture[12:14]) >> 1
-    at_s = (high << 30 | middle << 15 | low) / TICKS_PER_S
     tracks = *sorted(streams.items()), look.hdr_transfer
-    return Cut(at_s, is_closed and has_parameters(codec, units), tracks, look.pixel_aspect)
+    return Cut(_time_s(picture), is_closed and has_parameters(codec, units), tracks, look.pixel_aspect)
+
+
+def is_transport_stream(head: bytes) -> bool:
+    return set(head[::PACKET_BYTES]) == {_SYNC}
+
+
+def duration_s(content: bytes) -> float:
+    """From its first time stamp to its last. It is 0 if it has fewer than two."""
+    packets = (content[at : at + PACKET_BYTES] for at in range(0, len(content) - PACKET_BYTES + 1, PACKET_BYTES))
+    units = (_payload(packet) for packet in packets if packet[1] & _BEGINS_UNIT)
+    times = [_time_s(unit) for unit in units if _has_time(unit)]
+    half_s = 2**32 / TICKS_PER_S  # Time stamps wrap around after twice this.
+    offsets = [(each - times[0] + half_s) % (2 * half_s) for each in times]
+    return max(offsets, default=0) - min(offsets, default=0)
+
+
+def _payload(packet: bytes) -> bytes:
+    return packet[5 + packet[4] if packet[3] & _HAS_ADAPTATION else 4 :]
+
+
+def _has_time(pes: bytes) -> bool:
+    return len(pes) >= 14 and pes[:3] == b"\0\0\1" and bool(pes[7] & _HAS_TIME)
+
+
+def _time_s(pes: bytes) -> float:
+    high, middle, low = pes[9] >> 1 & 7, int.from_bytes(pes[10:12]) >> 1, int.from_bytes(pes[12:14]) >> 1
+    return (high << 30 | middle << 15 | low) / TICKS_PER_S
 
 
 def _streams(table: bytes) -> dict[int, int]:

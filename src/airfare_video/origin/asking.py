@@ -53,6 +53,7 @@ class Ask:
     ref: str
     credentials: Mapping[str, str]  # headers for the source, which decides who may watch
     mark: Mark | None
+    variant_of: str | None  # the title from whose playlist the player has this URL, if it is not steered
 
     @property
     def part(self) -> Part:
@@ -132,8 +133,8 @@ class Places:
             prefix, screen, ref = prefix + named[0], named[1], ref.removeprefix(named[0])
         if "airfare-segment-of" in request.query:  # Release 1.1 sent other renditions under such a URL.
             raise Missing("The video's server has been upgraded. Open the video again.")
-        mark = Mark.parse(request.query, ref)
-        return Ask(request, address, audience.household(place), screen, prefix, ref, credentials, mark)
+        mark, variant_of = Mark.parse(request.query, ref), names.title_of_variant(request.query)
+        return Ask(request, address, audience.household(place), screen, prefix, ref, credentials, mark, variant_of)
 
     def _has_a_prefix(self, address: IPv4Address | IPv6Address) -> bool:
         """Whether its household has a whole /64. It has not if parts of that lie in different places."""

@@ -88,6 +88,9 @@ class Manifests:
             its_own = title.renditions[0].playlist  # It stays good after the title's own signed URL has expired.
             own_url = isinstance(its_own, str) and names.relative(mark._replace(role=Role.AUTO).on(its_own), ask.ref)
             text = hls.with_one_variant(text, own_url or link(None), not is_auto and await self._has_text(ask, title))
+        elif not (is_made or ask.is_from_village):
+            relink = partial(hls.with_higher_variants, text, partial(names.as_variant, title=title.ref))
+            text = await self._catalogue.memo.result((text, names.as_variant, title.ref), len(text), relink)
         if self._titles.town and not players.is_one_of(ask, *players.POOR_ADAPTERS):  # They would fetch from both.
             text = hls.with_backup(text, self._titles.town + ask.prefix + ask.ref)
         return text, mark, obstacle

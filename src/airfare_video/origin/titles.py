@@ -20,7 +20,6 @@ from airfare_video.manifests.title import (
     Title,
     Track,
     folders_of,
-    is_from_a_sample,
     path_of,
     rates_from,
     suffix_of,
@@ -39,6 +38,8 @@ from airfare_video.viewers.viewer import Viewer
 
 MAX_SEARCHED = 16
 """Of the manifests in one folder, those with the most similar names are searched for a file."""
+FILES_TO_MEASURE = 6
+"""Of a title that is not known. The first few may be of its sound, or be initialization segments."""
 
 
 class Watched(NamedTuple):
@@ -110,7 +111,8 @@ class Titles:
         title = title.main_picture if mark else title
         viewer = ask.household.viewer(ask.screen, player, title, partial(Bid.of_player, headroom=headroom))
         for path in *_playlists(title)[:MAX_SEARCHED], title.folder:
-            self._memory.put(_key(ask, path), Watched(title.checksum, viewer.bid.ladder))
+            key = _key(ask, path, is_higher_variant=path in _higher_variants(title))
+            self._memory.put(key, Watched(title.checksum, viewer.bid.ladder))
         return viewer
 
     async def viewer_of_file(self, ask: Ask) -> Viewer:
@@ -122,9 +124,11 @@ class Titles:
             return self.viewer(ask, title)
         around = [each for each in ask.household.viewers_at(ask.screen) if ask.ref.startswith(each.title.folder)]
         if suffix_of(ask.ref) == ".m3u8":  # Each lone playlist is a title of its own.
-            around = [each for each in around if _has_playlist(each.title, ask.ref)]
+            around = [each for each in around if _may_play(ask, each.title)]
         if around:
-            return await self._nearest(ask, around)
+            return await self._measured(ask, await self._nearest(ask, around))
+        if title := await self._title_of_variant(ask):
+            return self.viewer(ask, title)
         manifests = await in_thread(find_manifest)  # A film has 30,000 files.
         if manifests and (title := await self._title_that_lists(ask, manifests)):
             return self.viewer(ask, title)
@@ -146,7 +150,7 @@ class Titles:
     async def _lists(self, ask: Ask, title: Title, may_ask: bool = True) -> bool:
         """A server is too slow to ask for each segment."""
         if suffix_of(ask.ref) == ".m3u8":
-            return _has_playlist(title, ask.ref)
+            return _may_play(ask, title)
         if not may_ask:
             return await self.catalogue.is_known_to_list(title, ask.ref)
         title = title if title.renditions else replace(title, sounds=(Track(0, title.ref),))
@@ -156,35 +160,73 @@ class Titles:
         """The playlist is a title by itself, or this origin has restarted since the player read its manifest."""
         watched = await self._watched_before_pause(ask)
         known = ask.household.viewers_at(ask.screen)
-        if listers := [each for each in known if _has_playlist(each.title, ask.ref)]:
+        if listers := [each for each in known if _may_play(ask, each.title)]:
             return listers[0]
         is_playlist = suffix_of(ask.ref) == ".m3u8"  # A segment may end a pause, but this may open another title.
-        earlier = watched.ladder if watched else None
-        if not (earlier or any(each.title.renditions for each in known)):
-            reservation = ask.household.reservation
-            earlier = known[0].bid.ladder if known else await reservation.ladder_before_restart(not is_playlist)
-        title = Title(ask.ref, (), assumed_kbps=tuple(max(1, int(kbps / HEADROOM)) for kbps, _ in earlier or ()))
         if watched and (is_playlist or not any(each.title.renditions for each in known)):
             # All the tracks of that title share one viewer.
             resumed = (each.title for each in known if each.title.checksum == watched.title_checksum)
-            return self.viewer(ask, next(resumed, replace(title, stands_for=watched.title_checksum)))
+            title = replace(_title_with(ask.ref, watched.ladder), stands_for=watched.title_checksum)
+            return self.viewer(ask, next(resumed, title))
         if is_playlist and not self.catalogue.source.transcodes:
-            kbps = (await self.catalogue.samples.of(ask.ref, ask.ref, ask.credentials)).latest_kbps
-            had_tracks = earlier and not is_from_a_sample(earlier)
-            if kbps and not (had_tracks and kbps <= title.assumed_kbps[-1]):  # Otherwise it is one of those tracks.
-                readings = (each.title for each in known if path_of(each.title.ref) == path_of(ask.ref))
-                same = next(readings, Title(ask.ref, ()))
-                kbps = max((kbps, *same.assumed_kbps[:1]))  # A quiet scene does not lower a channel's base layer.
-                return self.viewer(ask, replace(same, assumed_kbps=rates_from(kbps)))
-        viewers = ask.household.viewers_at(ask.screen)  # Another request may have made one meanwhile.
-        return viewers[0] if viewers else self.viewer(ask, title)
+            return await self._viewer_of_lone_playlist(ask)
+        earlier = None if known else await ask.household.reservation.ladder_before_restart(not is_playlist)
+        if viewers := ask.household.viewers_at(ask.screen):  # Another request may have made one meanwhile.
+            return await self._measured(ask, viewers[0])
+        if earlier:
+            return self.viewer(ask, _title_with(ask.ref, earlier))
+        title = Title(ask.ref, (), files_to_measure=FILES_TO_MEASURE)
+        kbps = await self._kbps_of_file(ask)
+        viewers = ask.household.viewers_at(ask.screen)  # likewise
+        return self._with_file_of(kbps, ask, viewers[0].title if viewers else title)
+
+    async def _measured(self, ask: Ask, viewer: Viewer) -> Viewer:
+        if not viewer.title.files_to_measure:
+            return viewer
+        kbps = await self._kbps_of_file(ask)
+        return self._with_file_of(kbps, ask, viewer.title)
+
+    async def _kbps_of_file(self, ask: Ask) -> int:
+        part = Part(ask.ref, ask.mark.byte_range) if ask.mark and ask.mark.byte_range else ask.part
+        return 0 if suffix_of(ask.ref) == ".m3u8" else await self.catalogue.samples.of_file(part, ask.credentials)
+
+    def _with_file_of(self, kbps: int, ask: Ask, title: Title) -> Viewer:
+        """A player with no manifest is booked at the highest rate of its first files, since it may have no lower."""
+        if title.files_to_measure:
+            kbps = max((kbps, *title.assumed_kbps[:1]))
+            rates = rates_from(kbps) if kbps else ()
+            title = replace(title, assumed_kbps=rates, files_to_measure=title.files_to_measure - 1)
+        return self.viewer(ask, title)
+
+    async def _viewer_of_lone_playlist(self, ask: Ask) -> Viewer:
+        """One with no segment yet is measured at its next reading, since it has no video to send until then."""
+        kbps = (await self.catalogue.samples.of(ask.ref, ask.ref, ask.credentials)).latest_kbps
+        known = ask.household.viewers_at(ask.screen)
+        same = next((each.title for each in known if path_of(each.title.ref) == path_of(ask.ref)), Title(ask.ref, ()))
+        if not kbps:
+            return known[0] if known else self.viewer(ask, same)
+        kbps = max((kbps, *same.assumed_kbps[:1]))  # A quiet scene does not lower a channel's base layer.
+        return self.viewer(ask, replace(same, assumed_kbps=rates_from(kbps)))
+
+    async def _title_of_variant(self, ask: Ask) -> Title | None:
+        with suppress(VideoError):  # Its signed URL may have expired.
+            if ask.variant_of:
+                title = await self.read(ask, self.catalogue.source.canonical(ask.variant_of))
+                return title if _may_play(ask, title) else None
+        return None
 
     async def _watched_before_pause(self, ask: Ask) -> Watched | None:
         """Only a live player resumes with a playlist. Whoever begins with a film's has opened that by itself."""
         is_playlist = suffix_of(ask.ref) == ".m3u8"
         paths = [path_of(ask.ref)] if is_playlist else folders_of(ask.ref)
-        watched = next(filter(None, (self._memory.get(_key(ask, path), Watched) for path in paths)), None)
-        is_film = watched and is_playlist and hls.END in await self.catalogue.read(Part(ask.ref), ask.credentials)
+        keys = [_key(ask, path, is_higher_variant=ask.variant_of is not None) for path in paths]
+        watched = next(filter(None, (self._memory.get(key, Watched) for key in keys)), None)
+        is_film = (
+            watched
+            and is_playlist
+            and not ask.variant_of
+            and hls.END in await self.catalogue.read(Part(ask.ref), ask.credentials)
+        )
         return None if is_film else watched
 
     async def _title_that_lists(self, ask: Ask, manifests: list[str]) -> Title | None:
@@ -223,9 +265,13 @@ class Titles:
         return known.title if known else None
 
 
-def _key(ask: Ask, path: str) -> tuple[str | None, ...]:
+def _key(ask: Ask, path: str, is_higher_variant: bool) -> tuple[str | None, ...]:
     place = ask.household.reservation.place
-    return place.address, place.relay, ask.screen, path
+    return place.address, place.relay, ask.screen, f"{path}?{names.VARIANT_OF}" if is_higher_variant else path
+
+
+def _title_with(ref: str, ladder: Ladder) -> Title:
+    return Title(ref, (), assumed_kbps=tuple(max(1, int(kbps / HEADROOM)) for kbps, _ in ladder))
 
 
 def _playlists(title: Title) -> list[str]:
@@ -233,5 +279,13 @@ def _playlists(title: Title) -> list[str]:
     return [path_of(each) for each in playlists if isinstance(each, str)]
 
 
-def _has_playlist(title: Title, ref: str) -> bool:
-    return path_of(ref) in _playlists(title)
+def _higher_variants(title: Title) -> set[str]:
+    paths = [path_of(each.playlist) for each in title.renditions if isinstance(each.playlist, str)]
+    return set(paths[1:]) - set(paths[:1])
+
+
+def _may_play(ask: Ask, title: Title) -> bool:
+    """Whether the title has that playlist, and its player could fall back on the title's base layer."""
+    path = path_of(ask.ref)
+    is_by_itself = path in _higher_variants(title) and not (ask.variant_of or ask.mark or ask.is_from_village)
+    return path in _playlists(title) and not is_by_itself

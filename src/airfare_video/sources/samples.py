@@ -1,4 +1,4 @@
-"""Measures the bitrate of an HLS playlist from the sizes of a few of its segments."""
+"""Measures the bitrate of an HLS playlist from the sizes of a few of its segments, and that of a lone segment."""
 
 import asyncio
 import math
@@ -9,9 +9,9 @@ from dataclasses import dataclass, field
 from functools import partial
 from itertools import compress
 
-from airfare_video.errors import Missing
-from airfare_video.manifests import hls
-from airfare_video.manifests.title import MAX_MEDIA_KBPS, Locate, Part, path_of
+from airfare_video.errors import CannotAdapt, Missing
+from airfare_video.manifests import hls, mp4, ts
+from airfare_video.manifests.title import MAX_MEDIA_KBPS, Locate, Part, path_of, suffix_of
 from airfare_video.sources.source import Source
 from airfare_video.tasks import in_thread
 
@@ -20,6 +20,10 @@ MAX_COUNTED_BYTES = 4_000_000
 """Of a segment whose server states no length."""
 SAMPLED_FRESH_S, SAMPLED_KEPT_S = 20.0, 600.0
 """How often a playlist is read again; and for how long a measurement counts."""
+FRAGMENTS = b"styp", b"sidx", b"moof", b"emsg", b"prft"
+"""The boxes with which a segment of MP4 can begin. A file that plays by itself begins with `ftyp`."""
+WEBM_CLUSTER = bytes.fromhex("1f43b675")
+UNKNOWN_RATE = "The video's server cannot tell what bitrate this part needs. Open the video again."
 
 
 @dataclass
@@ -65,12 +69,32 @@ class Samples:
             del self._samples[next(iter(self._samples))]
         return sample
 
+    async def of_file(self, part: Part, headers: Mapping[str, str]) -> int:
+        """The kbps of a segment, by its own index or time stamps. It is 0 for a file that is no segment of video.
+
+        Raises Missing for a whole segment that has neither, such as an encrypted one.
+        """
+        async with self._source.open(part, headers) as body:
+            head = await body.peek(3 * ts.PACKET_BYTES)
+            if ts.is_transport_stream(head):
+                content = await body.peek(MAX_COUNTED_BYTES)
+                size, duration_s = len(content), await in_thread(partial(ts.duration_s, content))
+            elif head[4:8] in FRAGMENTS:
+                size, duration_s = _indexed(await body.peek(mp4.MAX_INIT_BYTES))
+            elif head.startswith(WEBM_CLUSTER) or suffix_of(part.ref) == ".ts":
+                size, duration_s = 0, 0
+            else:
+                return 0
+        if not (duration_s or part.byte_range):
+            raise Missing(UNKNOWN_RATE)
+        return _kbps(size, duration_s) if duration_s else 0
+
     async def _measure(self, playlist: str, text: bytes, headers: Mapping[str, str]) -> int:
         url = self._source.url_of(path_of(playlist))
         segments = await in_thread(partial(hls.read_samples, url, text, self._locate))
         sizes = await asyncio.gather(*(self._size_of(each.part, headers) for each in segments))
         size, duration_s = sum(filter(None, sizes)), sum(each.duration_s for each in compress(segments, sizes))
-        return size and max(1, math.ceil(min(size / 125 / duration_s, MAX_MEDIA_KBPS)))
+        return size and _kbps(size, duration_s)
 
     async def _size_of(self, part: Part, headers: Mapping[str, str]) -> int | None:
         if part.span:
@@ -79,3 +103,15 @@ class Samples:
             async with self._source.open(part, headers) as body:
                 return body.size or len(await body.peek(MAX_COUNTED_BYTES))
         return None
+
+
+def _kbps(size: int, duration_s: float) -> int:
+    return max(1, math.ceil(min(size / 125 / duration_s, MAX_MEDIA_KBPS)))
+
+
+def _indexed(head: bytes) -> tuple[int, float]:
+    """The size and the duration that a segment's `sidx` box states."""
+    with suppress(CannotAdapt):
+        spans = list(mp4.read_index(head, 0))
+        return sum(len(span) for span, _ in spans), sum(duration_s for _, duration_s in spans)
+    return 0, 0
