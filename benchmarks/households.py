@@ -19,6 +19,7 @@ import os
 import random
 import resource
 import socket
+import subprocess
 import tempfile
 import time
 from collections import Counter
@@ -73,6 +74,8 @@ class Network:
         if program:
             for roof in (self.roofs[name] for name in self.relays):
                 roof.program = program
+                if b"--one-disk" not in subprocess.check_output([program, "setup", "--help"]):  # before release 4
+                    roof.config.write_text(roof.config.read_text().replace("one_disk = true", ""))
                 roof.start_relay()
             self.gateway.start_gate()
 

@@ -15,5 +15,8 @@ relays:
       hosts:
         mill:
           ansible_host: 10.0.0.1
+          # A gateway with no other relay in reach needs one of these. See docs/mixed-meshes.md.
+          # airfare_second_data_dir: /var/lib/airfare/second
+          # airfare_one_disk: true
           airfare_interfaces:
             - {name: eth1, channel: 149, mbps: 80}

@@ -34,6 +34,7 @@ def test_a_gateway_with_no_neighbour_is_healthy_while_it_serves_a_tail():
     assert "short of processor" in trouble_of(replace(ALONE, short_of_processor=True))
     assert "no neighbour" in trouble_of(replace(ALONE, radio=RadioStatus()))
     assert "no neighbour" in trouble_of(replace(ALONE, ready=False))
+    assert "one_disk" in trouble_of(replace(ALONE, needs_a_second_disk=True))
 
 
 def test_a_restarted_home_is_unhealthy_for_as_long_as_its_listing_waits_for_a_neighbour():

@@ -1,4 +1,5 @@
 import errno
+import tempfile
 from unittest import mock
 
 import pytest
@@ -45,6 +46,17 @@ def test_setup_asks_for_the_name_and_the_interfaces_and_whether_the_relay_is_new
     assert (config.name, config.radio.interfaces) == ("mill", (InterfaceSettings("wlan0"), bridged))
     assert read_keys(config.key_file) == read_keys(tmp_path / "copy.key")
     assert (config.data_dir / NEW_RELAY_FILE).exists() == new
+
+
+def test_setup_accepts_one_disk_only_if_told_to_and_takes_no_second_folder_on_the_same_disk(setup, tmp_path):
+    assert "same disk" in str(setup(*ANSWERS, "--new", "--second-data-dir", tmp_path / "stick").exception)
+    assert "one_disk" in setup(*ANSWERS, "--new").output
+    path = tmp_path / "etc/relay.toml"
+    assert not load_config(path).one_disk
+    path.unlink()
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as stick:
+        assert setup(*ANSWERS, "--new", "--one-disk", "--second-data-dir", f"{stick}/airfare").exit_code == 0
+        assert (load_config(path).one_disk, load_config(path).second_data_dir.is_dir()) == (True, True)
 
 
 def test_setup_can_open_the_relay_to_a_map(setup, tmp_path):

@@ -17,11 +17,14 @@ from airfare.daemon.config import (
     read_keys,
     read_tokens,
 )
+from airfare.daemon.mirror import shared_disk
 from airfare.errors import UserError
 
 SERVICE_KEY = SERVICE_CONFIG.with_name("mesh.key")
 INTERFACE_HELP = f"An interface that leads to other relays: {steps.INTERFACE_EXAMPLE}. Repeatable."
 PREFIX_HELP = "On a gateway, a block of public addresses that belongs to the mesh. Repeatable."
+SECOND_DISK_HELP = "On a gateway with no other relay in reach, a folder on another disk for a second copy."
+ONE_DISK_HELP = "Let such a gateway do without a second copy. It then loses its streams with its disk."
 NEW_HELP = "Whether no relay has ever run under this name, or this one is back after losing its disk."
 NEW_QUESTION = "Is this a new relay? Answer no if it has run under this name before, and has lost its disk"
 
@@ -57,11 +60,15 @@ def setup(
     read_token: Annotated[Path | None, typer.Option(help="A file with a token that lets the map read it.")] = None,
     config: Annotated[Path, typer.Option(help="The configuration file to write.")] = SERVICE_CONFIG,
     data_dir: Annotated[Path | None, typer.Option(help="Where it saves streams.", show_default=str(DATA_DIR))] = None,
+    second_data_dir: Annotated[Path | None, typer.Option(help=SECOND_DISK_HELP)] = None,
+    # Gains: a gateway with no neighbour and no second disk takes streams. Off because it loses them with its disk. Turn
+    # it on if its senders can start their streams again. See journal/a-second-disk.md.
+    one_disk: Annotated[bool, typer.Option("--one-disk", help=ONE_DISK_HELP)] = False,
 ) -> None:
     """Make this machine a relay, and start it. It asks for whatever the options leave out."""
     with _plain_errors():
         if config.exists():
-            if name or interface or enforce or location or mesh_prefix or read_token:
+            if name or interface or enforce or location or mesh_prefix or read_token or second_data_dir or one_disk:
                 raise UserError(f"{config} exists: edit it, or remove it to set this relay up again")
             text, settings = None, load_config(config)
             if data_dir and data_dir.resolve() != settings.data_dir.resolve():
@@ -78,13 +85,17 @@ def setup(
                 location=location,
                 readable=read_token is not None,
                 mesh_prefixes=mesh_prefix or (),
+                second_data_dir=second_data_dir,
+                one_disk=one_disk,
             )
         keys = _keys_to_install(key, settings.key_file)
         token = read_tokens(ApiSettings(read_token_file=read_token)).read
         if new is None:
             new = typer.confirm(NEW_QUESTION, default=None)
-        if new:
-            steps.check_unused(settings.data_dir)
+        if settings.second_data_dir and (trouble := shared_disk(*settings.data_dirs)):
+            raise UserError(trouble)
+        for folder in settings.data_dirs if new else ():
+            steps.check_unused(folder)
 
         if keys:
             steps.write_key(settings.key_file, keys)
@@ -92,11 +103,18 @@ def setup(
             token_file.unlink(missing_ok=True)
             steps.write_secret(token_file, f"{token}\n")
         steps.prepare_disk(settings.data_dir, new)
+        if settings.second_data_dir:
+            steps.make_data_dir(settings.second_data_dir)
         if text:
             steps.write_config(config, text)
             typer.echo(f"Wrote {config}.")
-        if new:
+        if new and (settings.one_disk or settings.second_data_dir):
             typer.echo(f"{settings.name} is new, so it accepts streams as soon as a router in reach answers.")
+        elif new:
+            typer.echo(f"{settings.name} is new, so it accepts streams as soon as another relay answers.")
+            typer.echo(f"If no other relay is in reach, set second_data_dir or one_disk in {config}.")
+        elif settings.second_data_dir:
+            typer.echo(f"{settings.name} recovers its saved streams from {settings.second_data_dir} or its neighbours.")
         else:
             typer.echo(f"{settings.name} accepts streams once it has recovered its saved ones from its neighbours.")
             typer.echo("If it has never had a neighbour that runs a relay, start it once with --trust-disk.")

@@ -28,7 +28,7 @@ from airfare.daemon.config import (
     read_token,
     read_tokens,
 )
-from airfare.daemon.health import unheard
+from airfare.daemon.health import ONE_DISK, unheard
 from airfare.daemon.permissions import check_permissions
 from airfare.daemon.settings import describe, read_listing
 from airfare.daemon.setup import service_user
@@ -64,7 +64,7 @@ def examine(path: Path) -> Iterator[Finding]:
         downloaders = [pool.prefix for pool in pools if not pool.uploads_to]
         yield from check_network(config.radio, downloaders, [pool.prefix for pool in pools if pool.uploads_to])
     yield _clock()
-    yield _disk(config.data_dir)
+    yield from map(_disk, config.data_dirs)
     yield from _daemon(config)
     yield from _hidden_senders(config)
 
@@ -225,6 +225,9 @@ def _readiness(config: Config, status: RelayStatus) -> Iterator[Finding]:
     elif not status.ready and any(status.neighbours.values()):
         mend = "Bring the relays around it back up, or see --trust-disk. It carries others' streams."
         yield Finding(Level.WARN, "relay", "it is still catching up from its replicas", mend)
+    if status.needs_a_second_disk:
+        mend = "Set second_data_dir to a folder on another disk, or accept the risk with `one_disk = true`. Restart it."
+        yield Finding(Level.FAIL, "relay", ONE_DISK, mend)
     if status.missing_voters:
         fact = f"it can save no start, cap or stop without {', '.join(status.missing_voters)}"
         yield Finding(Level.WARN, "relay", fact, "Bring them back up. If renamed or gone for good, see --trust-disk.")

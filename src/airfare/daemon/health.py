@@ -3,6 +3,7 @@
 from airfare.model.status import RelayStatus
 
 SHORT_OF_PROCESSOR = "short of processor time, so its streams run on, but starts and raises wait"
+ONE_DISK = "it has no neighbour and no second_data_dir, so it takes no start, cap or stop unless one_disk is set"
 
 
 def trouble_of(status: RelayStatus) -> str | None:
@@ -16,6 +17,8 @@ def trouble_of(status: RelayStatus) -> str | None:
     works_alone = status.ready and not status.neighbours and any(link.is_tail for link in status.radio.surveyed_links)
     if not (works_alone or any(status.neighbours.values())):
         return "no neighbour answers, and it needs one to keep a copy of its streams"
+    if status.needs_a_second_disk:
+        return ONE_DISK
     if not status.ready:
         return "catching up with its replicas"
     if status.missing_voters:

@@ -23,10 +23,10 @@ def check_permissions(user: pwd.struct_passwd, config_file: Path, config: Config
             folders = [each for each in reversed(path.resolve().parents) if not _may(user, each, os.X_OK)]
             mend = f"chmod a+x {folders[0]}" if folders else f"chgrp {user.pw_name} {path}; chmod 640 {path}"
             yield Finding(Level.FAIL, subject, f"the service's user, {user.pw_name}, cannot read {path}", mend)
-    for path in config.data_dir, *(config.data_dir / name for name in FILES):
+    for folder, path in ((each, each / name) for each in config.data_dirs for name in ("", *FILES)):
         if path.exists() and not _may(user, path, os.R_OK | os.W_OK):
             fact = f"the service's user, {user.pw_name}, cannot write to {path}"
-            yield Finding(Level.FAIL, "disk", fact, f"chown -R {user.pw_name}: {config.data_dir}")
+            yield Finding(Level.FAIL, "disk", fact, f"chown -R {user.pw_name}: {folder}")
             break
 
 

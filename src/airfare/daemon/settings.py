@@ -124,7 +124,8 @@ def key_fingerprint(key: bytes) -> str:
 def _fingerprints(config: bytes, households: str) -> tuple[str, str]:
     """Of the settings that a mesh's relays usually have in common, and of the rest. Neither covers a secret."""
     common = msgspec.json.decode(config)
-    own = [common.pop(key) for key in ("name", "location", "gate", "households")] + [common["api"].pop("host")]
+    own = [common.pop(key) for key in ("name", "location", "gate", "households", "second_data_dir", "one_disk")]
+    own += [common["api"].pop("host")]
     own += [common["radio"].pop(key, None) for key in ("interfaces", "peers", "mesh_prefixes", "plain_links")]
     return _digest(common)[:6], _digest([own, households])[:6]
 

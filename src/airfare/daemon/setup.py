@@ -26,7 +26,7 @@ TEMPLATE = """\
 name = {name}
 key_file = "mesh.key"
 data_dir = {data_dir}
-{location}{api}
+{copies}{location}{api}
 [radio]
 kind = "linux"
 
@@ -72,11 +72,15 @@ def draft_config(
     location: str | None,
     readable: bool,
     mesh_prefixes: Sequence[str] = (),
+    second_data_dir: Path | None = None,
+    one_disk: bool = False,
 ) -> tuple[str, Config]:
     """Returns a new configuration as text and as parsed. Raises ConfigError if a relay would refuse it."""
     values = {"name": name, "data_dir": str(data_dir.absolute()), "observe_only": not enforce}
+    copies = f"second_data_dir = {json.dumps(str(second_data_dir.absolute()))}\n" if second_data_dir else ""
     text = TEMPLATE.format(
         example=EXAMPLE,
+        copies=copies + "one_disk = true\n" * one_disk,
         location=_location_line(location) if location else "",
         api=READABLE_API if readable else "",
         **{key: json.dumps(value) for key, value in values.items()},
@@ -95,13 +99,17 @@ def check_unused(data_dir: Path) -> None:
         raise UserError(f"this relay is not new: it has run before, and its store is in {data_dir}")
 
 
-def prepare_disk(data_dir: Path, new: bool) -> None:
-    """Creates the data directory, and marks a new relay with a file, since an empty disk could also mean lost data."""
+def make_data_dir(data_dir: Path) -> None:
     if not data_dir.exists():
         data_dir.parent.mkdir(parents=True, exist_ok=True)
         data_dir.mkdir(mode=0o700)
         if user := service_user():
             os.chown(data_dir, user.pw_uid, user.pw_gid)
+
+
+def prepare_disk(data_dir: Path, new: bool) -> None:
+    """Creates the data directory, and marks a new relay with a file, since an empty disk could also mean lost data."""
+    make_data_dir(data_dir)
     if new:
         (data_dir / NEW_RELAY_FILE).touch()
     else:

@@ -30,6 +30,7 @@ WHYS = {
     Why.TOO_MANY: f"its home already has {MAX_STREAMS:,} streams, which is the limit",
     Why.BUSY: "a relay is too busy, or the mesh has yet to decide",
     Why.OVERRIDDEN: "a stream from before --trust-disk takes no new cap (stop it, and start one with a new name)",
+    Why.ONE_DISK: "its home has no neighbour to keep a copy (set second_data_dir or one_disk in its relay.toml)",
 }
 NO_ROUTE_ADVICE = f"check its address, and that it is 1 to {MAX_HOPS} hops away, with a running relay at each hop"
 DEAD_ENDS = {

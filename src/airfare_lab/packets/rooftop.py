@@ -16,6 +16,7 @@ RELAY_TOML = """
 name = "{name}"
 key_file = "../mesh.key"
 data_dir = "data"
+one_disk = true
 
 [radio]
 kind = "linux"

@@ -5,8 +5,9 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from airfare.model import stream
 from airfare.model.figures import link_figures
-from airfare.model.stream import DeadEnd, Result, Show, Start, State, Stream, Why
+from airfare.model.stream import Cause, DeadEnd, Reply, Result, Show, Start, State, Stream, Why
 from airfare.model.words import grant_words
 from airfare.protocol.constants import OWED_S
 from airfare.protocol.ports import Send
@@ -24,8 +25,8 @@ def mixed(links, *events, **more):
     return scenario
 
 
-def states(lines, stream="s"):
-    seen = [line.state for line in rates(lines, stream)]
+def states(lines, name="s"):
+    seen = [line.state for line in rates(lines, name)]
     return [state for state, before in zip(seen, [None, *seen], strict=False) if state != before]
 
 
@@ -269,9 +270,28 @@ def test_a_gateway_alone_with_an_empty_disk_confirms_no_new_name_and_denies_no_o
     assert simulation.relay("a").sessions() is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it confirms a change that is on one disk")
+def without_consent(name, saves_alone, **options):
+    """The simulator's operators all accept one disk. This relay has the default."""
+    return Relay(name, **options)
+
+
 def test_a_gateway_alone_confirms_no_start_that_it_loses_with_its_disk():
     events = start(1, "aX"), Crash(20, "a"), Restart(21, "a", "empty")
-    simulation = Simulation(mixed(["aX"], *events, duration_s=700))
+    simulation = Simulation(mixed(["aX"], *events, duration_s=700), make_relay=without_consent)
     confirmed = [reply for reply in replies(simulation.finish()) if reply.result is Result.OK and reply.t < 20]
     assert not confirmed or simulation.grant("s").state is State.ACTIVE
+
+
+def test_a_gateway_alone_that_may_not_use_one_disk_serves_its_old_streams_and_says_why_it_takes_no_change():
+    def upgraded(name, saves_alone, trust_disk, **options):
+        return Relay(name, saves_alone=trust_disk, trust_disk=trust_disk, **options)
+
+    scenario = mixed(["aX"], start(1, "aX"), Crash(10, "a"), Restart(11, "a"), duration_s=60)
+    simulation = Simulation(scenario, make_relay=upgraded)
+    simulation.run_until(20)
+    new = Start(Stream("new", "X", LADDERS["flat"], 0), new_name=True)
+    for change in new, stream.Cap("s", 1000), stream.Stop("s"):
+        assert ask(simulation, "a", change) == Reply(Result.UNAVAILABLE, cause=Cause(Why.ONE_DISK))
+    assert simulation.relay("a").status().needs_a_second_disk
+    assert ask(simulation, "a", Show("s")).grant.state is State.ACTIVE
+    assert ask(simulation, "a", stream.Stop("s", Why.ABANDONED)).result is Result.OK

@@ -1,7 +1,9 @@
 """The first hop of a gap or a tail: a shared channel, a link with no router, or a neighbour whose relay has stopped."""
 
 import asyncio
+import shutil
 import signal
+import tempfile
 
 import pytest
 
@@ -78,6 +80,30 @@ def test_a_lone_gateway_serves_a_stated_tail_whose_viewers_are_on_its_own_link(r
         assert (await client.start(stream("nobody", "10.64.7.99"))).result is Result.REFUSED
 
     watch(roofs, address, story)
+
+
+def test_a_lone_gateway_confirms_nothing_on_one_disk_and_with_a_second_outlasts_the_loss_of_the_first(roofs):
+    chain(roofs, "ab")
+    _, address = household(roofs, "ab", 7)
+    gateway, settings = roofs["a"], roofs["a"].config.read_text()
+    gateway.config.write_text(settings.replace("one_disk = true", ""))
+    start_relays(roofs, "A")
+    wait(lambda: "one_disk" in (roofs.status("a")["trouble"] or ""), "the relay to say what it lacks")
+
+    async def change(client):
+        await start(client, stream("news", address))
+        assert (await client.cap("news", 2000)).result is Result.OK
+
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as second_disk:
+        gateway.config.write_text(settings.replace("one_disk = true", f'second_data_dir = "{second_disk}"'))
+        gateway.relay.kill(), gateway.relay.wait()
+        start_relays(roofs, "A")
+        roofs.play("a", change)
+        gateway.relay.kill(), gateway.relay.wait()
+        shutil.rmtree(gateway.folder / "data")
+        start_relays(roofs, "A")
+        assert roofs.play("a", lambda client: client.session("news")).cap == 2000
+        gateway.relay.kill(), gateway.relay.wait()
 
 
 def test_a_neighbour_whose_relay_stays_stopped_stalls_its_streams_and_then_becomes_a_gap(roofs):
