@@ -1,6 +1,6 @@
 # An interrupted start gets 503 for ever, and a confirmed one can lose its rank
 
-**Found by** chaos (seeds 72000282, 72002702, 72002970, 72003821, 72004129, 61600032 and 83002450), and by testers of [the earlier fixes](an-ok-with-no-room-after-a-crash.md). It is still open.
+**Found by** chaos (seeds 72000282, 72002702, 72002970, 72003821, 72004129, 61600032 and 83002450), and by testers of [the earlier fixes](an-ok-with-no-room-after-a-crash.md). The last section has the fix.
 
 **How it shows.** A home crashes while it saves a start, and the air is full when it comes back. Unless the very same request returns within a second, every repeat gets 503.
 After a power cut just after an `ok`, no disk has the stream's rank, so it stays stalled behind lower ranks.
@@ -34,4 +34,17 @@ The other 219 passing tests of `test_recovery.py` and `test_scenarios.py` still 
 
 **Chaos seed 72003409 is another bug.** Its home's panel works, and it awaits no neighbour. The start stays `APPLYING` for 110 s beside a dead relay whose other neighbour cannot be reached. It [waits for that relay's seats](a-start-waits-for-a-dead-relays-seats.md).
 
-**The tests.** The expected failures on an unnumbered repeat and on a lost rank in `tests/protocol/test_recovery.py`.
+**The fix.** A repeat that proves nothing cannot be refused, since it may follow an `ok`. So the only final answer is `ok`, and the home now gives it, together with the stream's rank. The start had its airtime when it was saved, so it was not squeezed in.
+Until then the stream ranks last, which `docs/promises.md` now says, and with no room it is `preempted` instead of `stalled`. The sender's own prompt repeat is still refused. `was_missed` is gone.
+
+| variant | result |
+| --- | --- |
+| Every saved start has its rank once it is shown. | 48 tests failed. In 10 of them, a start whose sender had gone for good preempted a confirmed stream. |
+| The repeat gets `ok`, and the stream still ranks last. | Not built. A confirmed stream would then stay behind lower ranks although its sender had asked again. |
+| The repeat gets `ok` and the rank. This was chosen. | The tests of a sender that has gone pass, and need only the new state's name. Those that demanded a 503 now demand the `ok`, with nobody preempted before it. |
+
+Chaos seeds 61600032, 72002702, 72003821, 72004129, 83002450, 47200763 and 47200952 each had a start that waited for 86 to 711 s. None of them is wrong now.
+
+**The cost.** A repeated start whose first `ok` was never sent can preempt a stream of a lower rank that took its airtime during the outage.
+
+**The tests.** Those on interrupted starts and on a lost rank in `tests/protocol/test_recovery.py`.

@@ -358,9 +358,9 @@ def test_a_numbered_start_that_was_saved_before_a_crash_is_not_refused_when_it_i
     assert (ask(simulation, "a", attempt).result, live(simulation)) == (Result.OK, {"s": None})
 
 
-def gets_its_ok_once_there_is_room(simulation, request):
-    """No disk shows that it has had one."""
-    assert (ask(simulation, "a", request).result, live(simulation)) == (Result.UNAVAILABLE, {"s": None})
+def is_kept_and_runs_once_there_is_room(simulation, request):
+    """No disk shows that it has had an `ok`."""
+    assert (ask(simulation, "a", request).result, live(simulation)) == (Result.OK, {"s": None})
     simulation.add(Restart(simulation.now, "c"))
     wait(simulation, 10)
     assert ask(simulation, "a", request).grant.state is State.ACTIVE
@@ -407,7 +407,7 @@ def test_a_stream_that_was_followed_just_before_the_crash_is_not_refused_althoug
     now = simulation.now
     simulation.add(*(Crash(now, relay) for relay in "abc"), Restart(now + 1, "a", "empty"), Restart(now + 1, "b"))
     wait(simulation, 5)
-    gets_its_ok_once_there_is_room(simulation, Start(NEWS))
+    is_kept_and_runs_once_there_is_room(simulation, Start(NEWS))
 
 
 @pytest.mark.parametrize("shows_version", [True, False])
@@ -520,7 +520,7 @@ def test_a_start_is_not_disowned_if_another_sender_had_only_just_followed_the_st
     simulation.add(*(Crash(now, relay) for relay in "abc"), Restart(now + 1, "a", "empty"), Restart(now + 1, "b"))
     wait(simulation, 5)
     assert answers[0].result is Result.OK
-    gets_its_ok_once_there_is_room(simulation, first)
+    is_kept_and_runs_once_there_is_room(simulation, first)
 
 
 def pushed_grants(simulation, monkeypatch):

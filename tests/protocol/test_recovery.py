@@ -15,6 +15,7 @@ from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import DiskState, DiskTrouble, Habits, Hazards
 from tests.protocol.internals import lower_limit
 from tests.protocol.meshes import LADDERS, ask, chain, kept_promises, link, mesh, rates, replies, start, wait
+from tests.protocol.test_order_of_requests import hang_up
 
 NUMBERED = Hazards(habits=Habits(like_the_library=True))
 
@@ -255,10 +256,10 @@ def test_a_stream_that_is_leaving_a_long_path_is_not_thinned_to_nothing_without_
     assert simulation.grant("s").path == ("a", "i")
 
 
-def saved_but_not_answered(back_at, *later, is_numbered=False, **more):
+def saved_but_not_answered(back_at, *later, is_numbered=False, priority=1, **more):
     """Its home crashes with the `ok` in hand. Meanwhile a stream of a lower priority is given the only air."""
     links = [link("ab", channel=2), link("bc", 0.8), link("aw", channel=3), link("bx", channel=4)]
-    events = start(1, "ac", priority=1), start(20, "bc", "other"), Restart(25, "a"), Restart(back_at, "w")
+    events = start(1, "ac", priority=priority), start(20, "bc", "other"), Restart(25, "a"), Restart(back_at, "w")
     scenario = mesh(links, *events, *later, **{"duration_s": back_at + 10} | more)
     simulation = Simulation(scenario, hazards=NUMBERED if is_numbered else Hazards())
     simulation.watch(crash_before_the_ok(simulation))
@@ -286,17 +287,26 @@ def test_a_start_that_was_saved_before_a_crash_evicts_nobody_if_its_sender_has_h
     assert (states(lines, "s"), set(states(lines, "other"))) == ([], {State.ACTIVE})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/an-ok-with-no-room-after-a-crash.md")
-def test_an_interrupted_start_with_no_room_is_refused_although_it_has_no_number():
-    assert [reply.result for reply in replies(saved_but_not_answered(25).finish())] == ["ok", "refused"]
-
-
 @pytest.mark.parametrize("back_at", [25, 35])
-def test_an_interrupted_start_with_no_number_and_no_room_gets_no_ok_and_evicts_nobody(back_at):
-    simulation = saved_but_not_answered(back_at)
+@pytest.mark.parametrize(("priority", "loser"), [(1, "other"), (-1, "s")])
+def test_an_interrupted_start_that_comes_back_as_a_new_call_is_admitted_at_its_rank(priority, loser, back_at):
+    """Such a call may follow an `ok`, so it cannot be refused. It had its airtime when it was saved."""
+    simulation = saved_but_not_answered(back_at, priority=priority, duration_s=back_at + 15)
     lines = simulation.finish()
-    assert check(simulation.scenario, lines).keys() <= {"answer"}
-    assert (len(replies(lines)), states(lines, "other")) == (1, [State.ACTIVE])
+    assert check(simulation.scenario, lines) == {}
+    assert [reply.result for reply in replies(lines)] == ["ok", "ok"]
+    assert all(rate.state is State.ACTIVE for rate in rates(lines, "other") if rate.t < replies(lines)[-1].t)
+    ends = {name: simulation.grant(name).state for name in ("s", "other")}
+    assert ends == {"s": State.ACTIVE, "other": State.ACTIVE} | {loser: State.PREEMPTED}
+
+
+def is_admitted_by_its_repeat(simulation, request):
+    """The repeat is answered at once. The stream has evicted nobody before that `ok`, and has its rank after it."""
+    assert ask_with_numbers(simulation, request).result is Result.OK
+    assert set(states(simulation.hosts["b"].lines, "other")) == {State.ACTIVE}
+    wait(simulation, 5)
+    assert simulation.relay("a").session("s").grant.state is State.ACTIVE
+    assert simulation.grant("other").state is State.PREEMPTED
 
 
 def ask_with_numbers(simulation, request):
@@ -329,7 +339,7 @@ def test_an_interrupted_start_that_has_been_listed_is_not_refused():
     while not simulation.relay("a").sessions():
         assert simulation.now < 30
         wait(simulation, 0.05)
-    assert ask_with_numbers(simulation, request) == stream.BUSY
+    is_admitted_by_its_repeat(simulation, request)
 
 
 @pytest.mark.parametrize("repeat", ["a late copy", "a new call", "another asker with the same number", "no number"])
@@ -341,7 +351,7 @@ def test_a_start_whose_ok_may_have_arrived_is_not_withdrawn_for_another_request(
         assert [ask(simulation, "a", request).result for _ in range(2)] == [Result.NUMBERED] * 2
     else:
         changes = {"a new call": {"number": stream.NEW_NUMBER}, "no number": {"number": None}}.get(repeat, {"asker": 1})
-        assert ask_with_numbers(simulation, replace(request, **changes)) == stream.BUSY
+        is_admitted_by_its_repeat(simulation, replace(request, **changes))
     simulation.run_until(50)
     assert simulation.relay("a").session("s").grant.state is State.ACTIVE
 
@@ -371,14 +381,16 @@ def test_a_start_that_is_repeated_after_a_crash_may_have_been_answered_and_so_is
     simulation.run_until(24)
     _, request = simulation.hosts["a"].senders.pop("s")._asking
     simulation.run_until(25.1)
-    assert ask(simulation, "a", request) == stream.BUSY
-    assert ask(simulation, "a", stream.Show("s")).grant.state is State.STALLED
+    is_admitted_by_its_repeat(simulation, request)
 
 
-def test_a_start_that_is_repeated_after_a_crash_gets_no_ok_until_it_has_room():
-    simulation, request = with_its_sender_away(Stop(40, "other"))
+def test_a_start_that_is_repeated_after_a_crash_and_ranks_lower_is_preempted_until_it_has_room():
+    simulation, request = with_its_sender_away(Stop(40, "other"), priority=-1)
     simulation.run_until(25.1)
-    assert ask(simulation, "a", request) == stream.BUSY
+    assert ask(simulation, "a", request).result is Result.OK
+    simulation.run_until(39)
+    assert ask(simulation, "a", stream.Show("s")).grant.state is State.PREEMPTED
+    assert set(states(simulation.hosts["b"].lines, "other")) == {State.ACTIVE}
     simulation.run_until(45)
     reply = ask(simulation, "a", request)
     assert (reply.result, reply.grant.state) == (Result.OK, State.ACTIVE)
@@ -399,12 +411,12 @@ def states(lines, name):
 @pytest.mark.slow
 @pytest.mark.parametrize("control", [Control(150, 20), Control(2, 1)], ids=["slow hops", "fast hops"])
 @pytest.mark.parametrize("late_s", [0.6, 1, 2, 10, 60])
-def test_a_start_that_was_never_answered_takes_no_air_however_late_it_is_asked_again(late_s, control):
+def test_a_start_that_was_never_answered_takes_no_air_until_its_repeat_has_an_ok_however_late_that_comes(
+    late_s, control
+):
     simulation, request = with_its_sender_away(control=control)
     simulation.run_until(25 + late_s)
-    assert ask(simulation, "a", request) == stream.BUSY
-    assert states(simulation.finish(), "other") == [State.ACTIVE]
-    assert simulation.relay("a").session("s").grant.state is State.STALLED
+    is_admitted_by_its_repeat(simulation, request)
 
 
 @pytest.mark.parametrize(
@@ -416,7 +428,7 @@ def test_a_saved_start_that_is_never_asked_again_evicts_nobody(faults):
     simulation, _ = with_its_sender_away(*faults)
     assert states(simulation.finish(), "other") == [State.ACTIVE]
     grant = simulation.relay("a").session("s").grant
-    assert (grant.state, grant.cause.why) == (State.STALLED, Why.FULL)
+    assert (grant.state, grant.cause.why) == (State.PREEMPTED, Why.FULL)
 
 
 def test_a_recovered_stream_that_nobody_follows_runs_once_there_is_room_and_is_then_admitted():
@@ -452,14 +464,15 @@ def beside_a_stream_that_is_preempted(until):
 
 def test_a_recovered_stream_runs_on_the_idle_air_of_a_stream_that_stays_preempted():
     lines, began = beside_a_stream_that_is_preempted(until=100)
-    assert (list(began), states(lines, "other")) == ([State.STALLED, State.ACTIVE], [State.ACTIVE, State.PREEMPTED])
+    assert list(began) == [State.STALLED, State.PREEMPTED, State.ACTIVE]
+    assert states(lines, "other") == [State.ACTIVE, State.PREEMPTED]
     assert 10 <= began[State.ACTIVE] - rates(lines, "other")[-1].t <= 14
 
 
 @pytest.mark.parametrize("dip_s", [3, 9])
 def test_a_recovered_stream_leaves_the_seat_of_a_stream_that_a_dip_preempts(dip_s):
     lines, began = beside_a_stream_that_is_preempted(until=30 + dip_s)
-    assert list(began) == [State.STALLED]
+    assert list(began) == [State.STALLED, State.PREEMPTED]
     assert states(lines, "other") == [State.ACTIVE, State.PREEMPTED, State.ACTIVE]
 
 
@@ -469,14 +482,13 @@ def test_a_recovered_stream_that_waits_for_room_takes_none_on_its_other_hops():
     assert (states(lines, "wide"), rates(lines, "wide")[0].t < 42) == ([State.ACTIVE], True)
 
 
-@pytest.mark.parametrize("late_s", [0.1, 2, 60])
-@pytest.mark.parametrize("repeats", [True, False], ids=["repeated", "only followed"])
-def test_a_start_that_was_never_answered_evicts_nobody_however_its_sender_comes_back(repeats, late_s):
+@pytest.mark.parametrize(("repeats", "late_s"), [(True, 0.1), (False, 0.1), (False, 2), (False, 60)])
+def test_a_start_that_was_never_answered_evicts_nobody_for_a_follower_or_a_repeat_that_hangs_up(repeats, late_s):
     """Nor does the version that it then gets pass for a proof, even after another crash."""
     simulation, request = with_its_sender_away()
     simulation.run_until(25 + late_s)
     if repeats:
-        simulation.hosts["a"].ask(request, lambda _: None)
+        hang_up(simulation, request)
     grant = ask(simulation, "a", stream.Refresh("s")).grant
     for crashes in (True, False, True):
         if crashes:
@@ -487,10 +499,9 @@ def test_a_start_that_was_never_answered_evicts_nobody_however_its_sender_comes_
 
 
 @pytest.mark.parametrize("late_s", [0.1, 2, 60])
-def test_a_start_that_was_never_answered_evicts_nobody_with_the_grant_that_is_listed_after_its_repeat(late_s):
-    simulation, request = with_its_sender_away()
+def test_a_start_that_was_never_answered_evicts_nobody_with_the_grant_that_is_listed(late_s):
+    simulation, _ = with_its_sender_away()
     simulation.run_until(25 + late_s)
-    assert ask(simulation, "a", request) == stream.BUSY
     grant = ask(simulation, "a", stream.Show("s")).grant
     for crashes in (True, False, True):
         if crashes:
@@ -623,13 +634,19 @@ def test_a_home_that_has_opened_millions_of_paths_still_keeps_its_seats_after_a_
     assert not check(simulation.scenario, simulation.finish())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/only-a-follower-saved-a-rank.md")
-def test_a_stream_keeps_its_rank_although_the_power_fails_everywhere_as_its_ok_arrives():
-    simulation, _ = answered_before_the_crash(followed=False, crash_after_s=0)
+@pytest.mark.parametrize("proof", ["its version", "its start"])
+def test_a_stream_whose_rank_no_disk_has_is_preempted_until_its_sender_shows_a_version_or_repeats_its_start(proof):
+    """The power fails everywhere as its `ok` arrives."""
+    simulation, version = answered_before_the_crash(followed=False, crash_after_s=0)
     simulation.add(*(event for name in "bw" for event in (Crash(simulation.now, name), Restart(10, name))))
     simulation.run_until(24)
     simulation.restore({"a": {}})  # so that the outcome does not depend on the speed of its own sync
     simulation.run_until(90)
+    session = simulation.relay("a").session("s")
+    assert (session.grant.state, session.grant.cause.why) == (State.PREEMPTED, Why.FULL)
+    request = stream.Refresh("s", version) if proof == "its version" else stream.Start(session.stream)
+    assert ask(simulation, "a", request).result is Result.OK
+    wait(simulation, 5)
     assert simulation.relay("a").session("s").grant.state is State.ACTIVE
 
 
@@ -637,7 +654,7 @@ def test_a_follower_that_shows_nothing_gives_no_rank_to_an_unanswered_start_that
     simulation, _ = with_its_sender_away()
     simulation.restore({"a": {}})
     simulation.run_until(35)
-    assert ask(simulation, "a", stream.Refresh("s")).grant.state is State.STALLED
+    assert ask(simulation, "a", stream.Refresh("s")).grant.state is State.PREEMPTED
     assert states(simulation.finish(), "other") == [State.ACTIVE]
 
 
@@ -649,11 +666,14 @@ def test_a_home_that_commits_in_groups_still_sends_a_rank_along_with_its_ok(monk
     assert simulation.relay("a").session("s").grant.state is State.ACTIVE
 
 
-def test_a_start_that_never_reached_its_homes_disk_is_refused_after_a_crash_although_it_has_no_number():
+@pytest.mark.parametrize(("keeps_its_number", "result"), [(True, "refused"), (False, "ok")])
+def test_a_start_that_never_reached_its_homes_disk_is_answered_after_a_crash(keeps_its_number, result):
     links = [link("ab", ((0, 10), (9, 0.3))), link("aw", channel=2)]
     scenario = mesh(links, start(5, "ab"), Crash(8, "a"), Restart(12, "a"))
-    lines = Simulation(scenario, Hazards(disks=(DiskTrouble("a", 4, 9, DiskState.FULL),))).finish()
-    assert [reply.result for reply in replies(lines)] == ["refused"]
+    hazards = replace(NUMBERED if keeps_its_number else Hazards(), disks=(DiskTrouble("a", 4, 9, DiskState.FULL),))
+    lines = Simulation(scenario, hazards).finish()
+    assert [reply.result for reply in replies(lines)] == [result]
+    assert State.ACTIVE not in states(lines, "s")
 
 
 def test_a_new_call_with_a_new_number_does_not_withdraw_a_start_that_its_homes_disk_has_lacked():
@@ -667,5 +687,5 @@ def test_a_new_call_with_a_new_number_does_not_withdraw_a_start_that_its_homes_d
     simulation.hosts["a"].ask(replace(request, number=number), lambda reply: None)
     simulation.run_until(12.1)
     new_call = replace(request, number=stream.NEW_NUMBER, waited_s=7)
-    assert ask_with_numbers(simulation, new_call).result is Result.UNAVAILABLE
+    assert ask_with_numbers(simulation, new_call).result is Result.OK
     assert simulation.relay("a").session("s")
