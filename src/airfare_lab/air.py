@@ -1,7 +1,7 @@
 """Turns a scenario into the script of each relay's air."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from airfare.radio.routes import Edge, Routes, ScriptedRouting
 from airfare.radio.script import Script, ScriptedLink, Steps
@@ -37,9 +37,13 @@ def scripts(scenario: Scenario) -> dict[str, Script]:
             heals[a].append((t, b))
             heals[b].append((t, a))
 
-    shared = routes(scenario)
-    names = (site.id for site in scenario.relays)
-    return {name: Script(name, links[name], hears[name], reach[name], tuple(heals[name]), shared) for name in names}
+    shared, running = routes(scenario), _running(scenario)
+    names = [site.id for site in scenario.relays]
+    beacons = {name: _beacons(reach[name], running) for name in names}
+    return {
+        name: Script(name, links[name], hears[name], reach[name], beacons[name], tuple(heals[name]), shared)
+        for name in names
+    }
 
 
 def routes(scenario: Scenario) -> Routes:
@@ -60,6 +64,10 @@ def routes(scenario: Scenario) -> Routes:
     for t in sorted(flips):
         routings.append(ScriptedRouting(round(t + scenario.reroute_s, 9), routings[-1].avoided ^ flips[t]))
     return Routes(edges, routings, scenario.max_hops)
+
+
+def _beacons(reach: Mapping[str, Steps], running: Mapping[str, Steps]) -> dict[str, Steps]:
+    return {name: _join(all, [steps, running[name]]) if name in running else steps for name, steps in reach.items()}
 
 
 def _yes_or_no(steps: Steps) -> Steps:

@@ -146,3 +146,9 @@ def test_a_relay_that_has_lost_its_disk_tells_a_new_neighbour_that_it_owes_nothi
     events = Crash(5, "b"), Restart(6, "b", "empty"), start(9.5, "aA")
     _, lines = kept_promises(mesh(["aA", "bB"], *events, hears=(Hearing("a", "b", 1, ((9, 40),)),)))
     assert rates(lines, "s")[0].t < 13
+
+
+def test_a_neighbour_that_stays_off_after_a_power_cut_holds_up_starts_only_while_its_seats_are_owed():
+    cut = *(Crash(10, relay) for relay in "aAbB"), Restart(11, "a"), Restart(11, "A")
+    lines = Simulation(mesh(["aA", "bB"], *cut, start(11.1, "aA"), hears=(Hearing("a", "b", 1),))).finish()
+    assert 21 < rates(lines, "s")[0].t < 27

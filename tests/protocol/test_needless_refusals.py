@@ -62,7 +62,6 @@ def test_a_start_that_fits_is_not_refused_in_a_loss_of_7_s_on_any_link_either_wa
     assert not is_refused_in_a_loss(lost, 7)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/refused-for-a-short-silence.md")
 def test_a_start_that_fits_is_not_refused_although_its_link_loses_every_datagram_one_way_until_its_answer_is_due():
     assert not is_refused_in_a_loss("cb", 12)
 

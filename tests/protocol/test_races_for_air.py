@@ -1,14 +1,11 @@
 """Starts race for air that is too little for all of them, while relays lose sight of each other."""
 
-from functools import partial
 from itertools import permutations
 
 import pytest
 from msgspec.structs import replace
 
 from airfare.model.stream import State
-from airfare.protocol.ports import Survey
-from airfare.radio import script
 from airfare_lab.audit import check
 from airfare_lab.scenario import Control, Crash, Hearing, Restart
 from airfare_lab.simulator import Simulation
@@ -81,24 +78,23 @@ def test_a_third_start_is_kept_out_while_the_conflict_between_its_two_rivals_cha
     assert winners(race(links, starts, hears, [OneWayLoss(*way, 5, 5.8, 1) for way in ways])) == {"one", "other"}
 
 
-def beside_a_new_partner(monkeypatch, joins_at, events, losses):
+def beside_a_new_partner(joins_at, events, losses):
     """The relay a hears b and its partner B. It does not hear N, to which b gains a link."""
-    monkeypatch.setattr(script, "Survey", partial(Survey, proves_life=True))
     links = link("aA", 0.9), link("bB", 0.9), link("NM", 0.9), link("bN", ((0, 0), (joins_at, 0.9)))
     return race(links, events, [Hearing("a", "b", 1), Hearing("a", "B", 1)], losses, duration_s=50)
 
 
 @pytest.mark.parametrize("asked_at", [10.2, 10.3, 11, 15])
 @pytest.mark.parametrize("mute_pairs", [("ab",), ("ab", "bB")], ids=" and ".join)
-def test_a_silent_neighbours_link_to_a_new_partner_is_not_overlooked(mute_pairs, asked_at, monkeypatch):
+def test_a_silent_neighbours_link_to_a_new_partner_is_not_overlooked(mute_pairs, asked_at):
     starts = start(10.2, "bN", "theirs"), start(asked_at, "aA", "ours")
     losses = [loss for pair in mute_pairs for loss in mute(pair, 5, 25)]
-    assert len(winners(beside_a_new_partner(monkeypatch, 10, starts, losses))) == 1
+    assert len(winners(beside_a_new_partner(10, starts, losses))) == 1
 
 
-def test_an_old_partners_old_disk_does_not_hide_a_silent_neighbours_new_partner(monkeypatch):
+def test_an_old_partners_old_disk_does_not_hide_a_silent_neighbours_new_partner():
     events = start(4, "bN", "theirs"), Crash(8, "B"), Restart(8.1, "B"), start(23, "aA", "ours")
-    simulation = beside_a_new_partner(monkeypatch, 3, events, [*mute("ab", 8, 30), *mute("bB", 8, 30)])
+    simulation = beside_a_new_partner(3, events, [*mute("ab", 8, 30), *mute("bB", 8, 30)])
     simulation.run_until(2.9)
     backup = simulation.back_up("B")
     simulation.run_until(8.05)

@@ -6,10 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from airfare.model.stream import State
-from airfare.protocol.ports import Survey
 from airfare.protocol.transport.constants import MAX_TURN_GAP_S
 from airfare.protocol.transport.pace import Pace
-from airfare.radio import script
 from airfare_lab.audit import check
 from airfare_lab.scenario import Control, Crash, Hearing, Pause, Restart, Resume, Stop
 from airfare_lab.simulator import Simulation
@@ -75,11 +73,7 @@ def test_the_seat_is_kept_while_datagrams_upstream_are_lost(way):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("disk", ["kept", "empty", "old"])
-def test_the_seat_is_kept_for_a_home_that_the_radios_have_yet_to_find(disk, monkeypatch):
-    def survey(links, *more):
-        return Survey({name: each for name, each in links.items() if each.kbps}, *more, proves_life=True)
-
-    monkeypatch.setattr(script, "Survey", survey)
+def test_the_seat_is_kept_for_a_home_that_the_radios_have_yet_to_find(disk):
     faults = *power_cut(EVERYONE.replace("s", ""), late="h"), Crash(11, "s"), Restart(12, "s", disk)
     assert_the_seat_is_kept(far_from_its_home(*faults, first_link=((0, 40), (11.5, 0), (18, 40))))
 
@@ -126,12 +120,23 @@ def test_the_seats_of_a_relay_that_has_come_back_into_range_are_kept_through_a_p
 
 
 @pytest.mark.parametrize("earlier", [(), (Crash(7, "a"), Restart(7.5, "a"))], ids=["once", "twice"])
-def test_the_seats_of_a_relay_that_came_back_into_range_while_we_were_off_are_kept(earlier):
-    faults = *earlier, Crash(20, "a"), Crash(29.9, "b"), Restart(30, "a"), Restart(36, "b")
+def test_the_seats_of_a_relay_that_came_back_into_range_just_before_we_went_off_are_kept(earlier):
+    faults = *earlier, Crash(26, "a"), Crash(29.9, "b"), Restart(30, "a"), Restart(36, "b")
     starts = start(0, "bB", "admitted"), start(30.1, "aA", "newcomer", priority=1)
     hears = (Hearing("a", "b", 1, ((0, 5), (25, 60))),)
     links = link("aA", 2.5), link("bB", 0.625)
     assert_the_seat_is_kept(mesh(links, *starts, *faults, hears=hears, duration_s=60))
+
+
+def test_a_relay_that_came_into_range_while_we_were_off_and_then_died_is_a_new_conflict_when_it_returns():
+    """No radio has heard it, so the start cannot know of its seat. Rank decides once it is back."""
+    faults = Crash(20, "a"), Crash(29.9, "b"), Restart(30, "a"), Restart(36, "b")
+    starts = start(0, "bB", "admitted"), start(30.1, "aA", "newcomer", priority=1)
+    hears = (Hearing("a", "b", 1, ((0, 5), (25, 60))),)
+    scenario = mesh([link("aA", 2.5), link("bB", 0.625)], *starts, *faults, hears=hears, duration_s=60)
+    lines = Simulation(scenario).finish()
+    assert not check(scenario, lines).keys() & {"overload", "queue", "base"}
+    assert [rates(lines, name)[-1].state for name in ("admitted", "newcomer")] == [State.PREEMPTED, State.ACTIVE]
 
 
 def beside_a_relay_that_left_the_range_and_died(heard, *events):
@@ -143,11 +148,6 @@ def beside_a_relay_that_left_the_range_and_died(heard, *events):
 def test_a_start_is_admitted_in_time_although_such_a_relay_is_heard_for_a_moment_long_after_it_died():
     _, lines = kept_promises(beside_a_relay_that_left_the_range_and_died([(60, 60.5)], start(60.6, "aA", "newcomer")))
     assert rates(lines, "newcomer")[0].t < 70.6
-
-
-def test_its_seats_are_kept_once_more_if_it_is_then_heard_again():
-    events = start(67.5, "aA", "newcomer", priority=1), Restart(69, "b")
-    assert_the_seat_is_kept(beside_a_relay_that_left_the_range_and_died([(60, 60.5), (67, 90)], *events))
 
 
 @pytest.mark.slow

@@ -25,10 +25,11 @@ class Box(Relay):
     def survey(self, now, survey):
         links = {name: each for name, each in survey.links.items() if name != "n"}
         hears = frozenset(each for each in survey.hears if each[0] != "n")
-        if self.name in "xyz" and "n" in survey.links:  # Only the other box is in their reach.
+        if "n" in dict(survey.hears) or ("n" in survey.links and self.name in "xyz"):  # Either box's beacons count.
             links["h"] = survey.links["n"]
             hears |= {("h", links["h"].channel)}
-        super().survey(now, replace(survey, links=links, hears=hears))
+        beaconing = frozenset("h" if name == "n" else name for name in survey.beaconing)
+        super().survey(now, replace(survey, links=links, hears=hears, beaconing=beaconing))
 
     def poll(self, now):
         outputs = super().poll(now)

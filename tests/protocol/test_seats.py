@@ -57,6 +57,8 @@ def test_a_start_behind_the_seat_of_one_that_was_never_admitted_is_answered_with
 def test_the_seat_of_a_start_that_was_refused_at_a_break_is_freed_once_the_break_is_mended(monkeypatch):
     """The first is refused as early as one whose sender has already waited, or it would outlast this break."""
     monkeypatch.setattr("airfare.protocol.sessions.session.LAST_REFUSAL_S", 0)
+    for constant, value in ("airfare.radio.beacons.ALIVE_S", 1), ("airfare_lab.simulator.beacons.AGES_S", (1, 40)):
+        monkeypatch.setattr(constant, value)
     first, second = beyond_a_break(1.1, 2, Restart(6.5, "b"))
     assert (first.result, second.result, second.t < 11) == (Result.REFUSED, Result.OK, True)
 

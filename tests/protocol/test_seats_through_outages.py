@@ -100,14 +100,7 @@ def test_but_it_lapses_if_that_link_stays_down():
     assert 30 < admitted_at(lines, "new") < 36
 
 
-WAITS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bugs/a-restart-by-a-long-dead-link.md"
-)
-
-
-@pytest.mark.parametrize(
-    "events", [(), pytest.param((Crash(50, "a"), Restart(50.5, "a")), marks=WAITS)], ids=["running", "restarted"]
-)
+@pytest.mark.parametrize("events", [(), (Crash(50, "a"), Restart(50.5, "a"))], ids=["running", "restarted"])
 def test_a_small_start_is_answered_within_10_s_beside_a_link_that_has_long_been_down(events):
     links = [link("ha", 40, channel=2), link("ab", down(10, 99, 10)), link("be", 40, channel=3), link("cd", 10)]
     starts = start(0, "he", "old"), start(51.5, "cd", "new", "50")

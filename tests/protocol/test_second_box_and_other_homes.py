@@ -19,9 +19,11 @@ class Box(Relay):
         super().__init__("h" if name == "n" and not trust_disk else name, trust_disk=trust_disk, **options)
 
     def survey(self, now, survey):
-        links = {"h" if name == "n" else name: each for name, each in sorted(survey.links.items(), reverse=True)}
+        worst_first = sorted(survey.links.items(), key=lambda item: (item[1].kbps > 0, item[0] != "n"))
+        links = {"h" if name == "n" else name: each for name, each in worst_first}
         hears = frozenset(("h" if name == "n" else name, channel) for name, channel in survey.hears)
-        super().survey(now, replace(survey, links=links, hears=hears))
+        beaconing = frozenset("h" if name == "n" else name for name in survey.beaconing)
+        super().survey(now, replace(survey, links=links, hears=hears, beaconing=beaconing))
 
     def poll(self, now):
         outputs = super().poll(now)

@@ -11,22 +11,18 @@ def is_reported_alive(*events, **beacons):
     simulation = Simulation(mesh(["hx"], *events))
     simulation.run_until(20)
     relay = simulation.relay("h")
-    relay.survey(simulation.hosts["h"].clock, replace(relay._survey, **beacons))
+    relay.survey(simulation.hosts["h"].clock, replace(relay._survey, **{"beaconing": frozenset()} | beacons))
     return relay.status().neighbours["x"]
 
 
 def test_an_idle_neighbour_is_reported_as_silent_once_its_beacons_have_stopped():
-    assert not is_reported_alive(proves_life=True)
+    assert not is_reported_alive()
 
 
 @pytest.mark.parametrize("kind", ["beaconing", "faint"])
 def test_one_that_beacons_or_is_too_faint_to_tell_is_not(kind):
-    assert is_reported_alive(proves_life=True, **{kind: frozenset("x")})
+    assert is_reported_alive(**{kind: frozenset("x")})
 
 
 def test_a_neighbour_whose_heartbeats_arrive_is_not_called_silent():
-    assert is_reported_alive(start(1, "hx"), proves_life=True)
-
-
-def test_a_neighbour_on_a_radio_that_has_no_beacons_is_not_called_silent():
-    assert is_reported_alive()
+    assert is_reported_alive(start(1, "hx"))

@@ -2,8 +2,6 @@
 
 import pytest
 
-from airfare.protocol.ports import Survey
-from airfare.radio import script
 from airfare_lab.audit import check
 from airfare_lab.scenario import Crash, Hearing, Restart
 from airfare_lab.simulator import Simulation
@@ -34,34 +32,22 @@ def test_a_start_that_fits_beside_the_seats_of_a_faded_link_does_not_wait_for_th
     assert admitted_at(lines, "ours") < 18
 
 
-@pytest.fixture
-def fresh_beacons(monkeypatch):
-    """Has every neighbour's beacons arrive, although its control datagrams do not."""
-
-    def survey(links, hears, *more):
-        return Survey(links, hears, *more, proves_life=True, beaconing=frozenset(dict(hears)))
-
-    monkeypatch.setattr(script, "Survey", survey)
-
-
 def beside_a_rival_that_fades_in_a_loss(seconds):
     links = "aA", link("bB", ((0, 2), (12, 0.6)))
     starts = start(0, "bB", "rival"), start(16, "aA", "ours", "400")
     return play(["ab"], BOTH_WAYS, (10, 10 + seconds), *starts, mbps=1, links=links)[0]
 
 
-@pytest.mark.usefixtures("fresh_beacons")
 def test_a_silent_rival_whose_beacons_arrive_may_fade_however_long_the_loss():
     assert not beside_a_rival_that_fades_in_a_loss(90) & WRONG
 
 
-@pytest.mark.usefixtures("fresh_beacons")
 def test_upper_layers_never_take_the_air_of_a_silent_rival_whose_beacons_arrive():
     starts = start(0, "bB", "rival", "news"), start(1, "aA", "ours", "news")
     assert "overload" not in play(["ab"], BOTH_WAYS, (10, 70), *starts, mbps=5)[0]
 
 
-def test_no_start_is_squeezed_in_beside_a_rival_that_fades_in_a_loss_of_35_s_with_no_beacons():
+def test_no_start_is_squeezed_in_beside_a_rival_that_fades_in_a_loss_of_35_s():
     assert "squeezed" not in beside_a_rival_that_fades_in_a_loss(35)
 
 

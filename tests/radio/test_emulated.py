@@ -95,3 +95,40 @@ def test_a_flooded_radio_holds_no_more_than_a_socket_would_and_reads_on_once_it_
         return held
 
     assert all(0.9 * MAX_HELD_BYTES < size <= MAX_HELD_BYTES for size in asyncio.run(run()))
+
+
+def test_a_radio_lists_a_neighbour_only_while_its_beacons_come(monkeypatch):
+    """The times are shortened, and only their order is checked."""
+    for name, seconds in {"HEARING_S": 1.2, "ALIVE_S": 0.6, "AGES_S": (0.6, 1.2)}.items():
+        monkeypatch.setattr(f"airfare.radio.beacons.{name}", seconds)
+        monkeypatch.setattr(f"airfare.radio.emulated.{name}", seconds)
+    monkeypatch.setattr("airfare.radio.emulated.SETTLE_S", 0.3)
+    monkeypatch.setattr("airfare.radio.emulated.BEACON_S", 0.1)
+
+    class Surveys(asyncio.Queue):
+        surveyed = asyncio.Queue.put_nowait
+
+        async def show(self, is_heard, is_beaconing):
+            async with asyncio.timeout(20):
+                while True:
+                    survey = await self.get()
+                    if (("b", 1) in survey.hears, "b" in survey.beaconing) == (is_heard, is_beaconing):
+                        return survey
+
+    def radio(name, port, other, its_port):
+        peers = {other: PeerAddress("127.0.0.1", its_port, channel=1, mbps=10)}
+        return EmulatedRadio(EmulatedSettings(port), FixedAir(name, peers))
+
+    async def run():
+        port, surveys = find_ports(None, range(2), "127.0.0.1", "127.0.0.1"), Surveys()
+        a, b = radio("a", port, "b", port + 1), radio("b", port + 1, "a", port)
+        await a.open(surveys)
+        assert (await surveys.show(False, False)).links["b"].kbps == 0
+        await b.open(Ear())
+        found = await surveys.show(True, True)
+        assert (found.links["b"].kbps, found.healed) == (10_000, {"b"})
+        await b.close()
+        assert (await surveys.show(False, False)).links["b"].kbps == 0
+        await a.close()
+
+    asyncio.run(run())

@@ -1,6 +1,7 @@
 """This release and those of earlier wire formats cannot read each other, but notice each other and share the air."""
 
 import json
+import math
 import struct
 
 import pytest
@@ -9,6 +10,7 @@ from airfare.protocol.ports import Send
 from airfare.protocol.transport.datagram import Keyring, format_of
 from airfare_lab.scenario import Control, Crash, Hearing, Restart
 from airfare_lab.simulator import Simulation
+from airfare_lab.simulator.hazards import Hazards, OneWayLoss
 from airfare_lab.simulator.host import KEYS
 from tests.protocol.meshes import link, mesh, start
 from tests.releases.golden import GOLDEN
@@ -29,12 +31,17 @@ def sender_of(datagram):
     return OLD_TAGS[INTRODUCTION.unpack_from(datagram)[1]]
 
 
+def beacons_only(old):
+    """Has a simulated relay stand for one of an old release, whose datagrams the test supplies."""
+    return Hazards(losses=tuple(OneWayLoss(old, to, 0, math.inf, 1) for to in "xyz"))
+
+
 @pytest.mark.parametrize("hearer", ["x", "y"])
 def test_a_link_in_earshot_of_an_old_relay_uses_half_of_its_capacity_and_says_why(old_datagram, hearer):
     old = sender_of(old_datagram)
     links, hears = [link("xy", 4), link((old, "z"), channel=2)], (Hearing(hearer, old, 1),)
-    events = Crash(0, old), start(5, "xy", ladder="fine")
-    simulation = Simulation(mesh(links, *events, hears=hears, ladders=FINE, seed=99))  # not the recording's epochs
+    scenario = mesh(links, start(5, "xy", ladder="fine"), hears=hears, ladders=FINE, seed=99)  # with other epochs
+    simulation = Simulation(scenario, beacons_only(old))
     for t in range(1, 40, 15):
         simulation.run_until(t)
         simulation.hosts[hearer].receive(old_datagram)
@@ -50,9 +57,10 @@ def test_a_link_in_earshot_of_an_old_relay_uses_half_of_its_capacity_and_says_wh
 def test_an_upgraded_relay_gives_an_old_neighbour_two_seconds_to_leave_it_half_of_the_air(old_datagram):
     old = sender_of(old_datagram)
     links, hears = [link("xy", 4), link((old, "z"))], (Hearing("y", old, 1),)
-    events = Crash(0, old), start(0, "xy", ladder="fine"), Crash(60, "y"), Restart(80, "y")
+    events = Crash(0, old), start(0, "xy", ladder="fine"), Crash(60, "y"), Restart(70, old), Restart(80, "y")
     quick = Control(hop_delay_ms=10)
-    simulation = Simulation(mesh(links, *events, hears=hears, ladders=FINE, seed=99, control=quick, duration_s=90))
+    scenario = mesh(links, *events, hears=hears, ladders=FINE, seed=99, control=quick, duration_s=90)
+    simulation = Simulation(scenario, beacons_only(old))
     simulation.run_until(80.01)
     simulation.hosts["y"].receive(old_datagram)
     simulation.run_until(81.99)

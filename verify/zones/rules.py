@@ -71,7 +71,7 @@ def _called_roll(hearing: Hearing, link: int, answered: frozenset[int], renewed_
 
 def _card(hearing: Hearing, index: int) -> Card:
     heard = sorted(hearing[index])
-    absences = [Absence(other + 1, (other ^ 1) + 1, other == index ^ 1, 0, SignOfLife.NONE) for other in heard]
+    absences = [Absence(other + 1, (other ^ 1) + 1, other == index ^ 1, 0, SignOfLife.RECENT) for other in heard]
     return Card(RELAYS[index], 0, tuple(other + 1 for other in heard), 0, absences=tuple(absences))
 
 

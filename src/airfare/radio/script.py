@@ -47,6 +47,7 @@ class Script(Struct, frozen=True):
     links: dict[str, ScriptedLink]
     hears: dict[tuple[str, int], Steps]  # by neighbour and channel, links included, whatever the partitions
     reach: dict[str, Steps]  # heard on some channel, and not partitioned away
+    beacons: dict[str, Steps]  # in reach, and running
     heals: tuple[tuple[float, str], ...]
     routes: Routes
 
@@ -57,7 +58,7 @@ class Script(Struct, frozen=True):
 
 
 class Surveyor:
-    """Reads a script as a radio would, at every tenth of a second. Crashes and partitions do not show; heals do."""
+    """Reads a script as a radio would, at every tenth of a second. `beacons.py` makes crashes and partitions show."""
 
     due: float
     """When the next reading may differ from the last."""

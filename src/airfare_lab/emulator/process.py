@@ -94,7 +94,7 @@ class World:
 
 class ScriptedAir:
     def __init__(self, world: World, relay: str) -> None:
-        self._world, self._script = world, world.scripts[relay]
+        self.relay, self._world, self._script = relay, world, world.scripts[relay]
         self._surveyor = Surveyor(self._script)
 
     def follow_changes(self) -> None:

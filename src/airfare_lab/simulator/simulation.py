@@ -114,8 +114,7 @@ class Simulation:
         first = len(self._events)
         self._events += events
         self.scenario = replace(self.scenario, events=tuple(sorted(self._events, key=lambda event: event.t)))
-        moves_routes = self.scenario.reroute_s is not None and any(isinstance(each, RelayFault) for each in events)
-        if moves_routes or any(isinstance(event, Partition | Heal) for event in events):
+        if any(isinstance(event, RelayFault | Partition | Heal) for event in events):
             self._amend_air()
         for index, event in enumerate(events, first):
             assert event.t >= self.now

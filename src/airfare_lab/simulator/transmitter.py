@@ -7,9 +7,10 @@ from typing import Protocol
 from msgspec import Struct
 
 from airfare.protocol.ports import Send, Survey
-from airfare.radio.script import Script, Surveyor
+from airfare.radio.script import Script
 from airfare_lab.scenario import Scenario
 from airfare_lab.simulator.agenda import Entry
+from airfare_lab.simulator.beacons import BeaconSurveyor
 from airfare_lab.simulator.hazards import Hazards
 
 MAX_DATAGRAM_BYTES = 1400
@@ -68,8 +69,8 @@ class Transmitter:
         self._tiebreaks = tiebreaks
         self._random = Random(f"{scenario.seed}/{script.relay}/air").random
 
-    def switch_on(self) -> Surveyor:
-        return Surveyor(self.script)
+    def switch_on(self) -> BeaconSurveyor:
+        return BeaconSurveyor(self.script)
 
     def send(self, now: float, send: Send) -> None:
         datagram, control, random, script = send.datagram, self._control, self._random, self.script

@@ -108,9 +108,7 @@ class Rooftop:
         if reading == (last.links, last.hears, last.routing, last.faint, last.beaconing):
             return None
         healed = frozenset(name for name, _ in hears) - {name for name, _ in last.hears}
-        self._survey = replace(
-            self._claimed, links=links, hears=hears, healed=healed, proves_life=True, faint=faint, beaconing=beaconing
-        )
+        self._survey = replace(self._claimed, links=links, hears=hears, healed=healed, faint=faint, beaconing=beaconing)
         return self._survey
 
     def _learned(self, name: str, claimed: Link) -> Link:

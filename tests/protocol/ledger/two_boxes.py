@@ -36,7 +36,8 @@ class Box(Relay):
         hears = frozenset((name, each.channel) for name, each in links.items())
         healed = frozenset("h" if name == "n" else name for name in survey.healed)
         self.neighbours = list(links)
-        super().survey(now, replace(survey, links=links, hears=hears, healed=healed))
+        beaconing = frozenset("h" if name == "n" else name for name in survey.beaconing)
+        super().survey(now, replace(survey, links=links, hears=hears, healed=healed, beaconing=beaconing))
 
     def poll(self, now):
         outputs = super().poll(now)

@@ -7,7 +7,7 @@ from airfare_lab.scenario import Stop
 from tests.protocol.meshes import link, replies, start
 from tests.protocol.silence.rivals import WRONG, play, states
 
-pytestmark = [pytest.mark.usefixtures("live_beacons"), pytest.mark.parametrize("pair", ["ab", "aB", "Ab", "AB"])]
+pytestmark = pytest.mark.parametrize("pair", ["ab", "aB", "Ab", "AB"])
 OURS, RIVAL = start(0, "aA", "ours", "400"), start(4, "bB", "rival", "400", priority=5)
 
 

@@ -1,13 +1,13 @@
-"""Two links conflict. Control datagrams are lost, but the radios still hear each other, and the rival goes on."""
+"""Two links conflict. Control datagrams are lost, but beacons still come, and the rival goes on."""
 
 from itertools import pairwise
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from airfare.model.stream import State
-from airfare.protocol.ports import Survey
-from airfare.radio import script
+from airfare.protocol.relay import Relay
 from airfare_lab.scenario import Control, Crash, Heal, Hearing, Partition, Pause, Restart, Resume, Stop
 from tests.protocol.meshes import link, rates, replies, start
 from tests.protocol.silence.rivals import (
@@ -51,10 +51,10 @@ def test_a_small_start_is_not_squeezed_in_beside_a_silent_rival_that_had_most_of
 
 
 @WAYS
-def test_a_start_that_fits_is_admitted_after_40_s_of_silence(lost):
+def test_a_start_that_fits_waits_beside_a_silent_rival_whose_beacons_come_and_is_admitted_once_the_loss_ends(lost):
     broken, lines = play(["ab"], lost, (10, 60), start(0, "bB", "rival", "400"), start(11, "aA", "ours", "450"), mbps=1)
     assert broken <= {"answer"}
-    assert admitted_at(lines, "ours") < 56
+    assert 60 < admitted_at(lines, "ours") < 65
 
 
 @known("a silent neighbour's link may have faded")
@@ -96,10 +96,11 @@ def test_a_neighbour_that_is_silent_from_the_moment_that_it_comes_into_range_may
 
 
 def test_a_silent_neighbour_that_the_radio_has_dismissed_as_faint_holds_up_no_start(monkeypatch):
-    def survey(links, hears, *more):
-        return Survey(links, hears, *more, proves_life=True, faint=frozenset(dict(hears).keys() - links.keys()))
+    def survey(relay, now, survey, plain=Relay.survey):
+        faint = frozenset(dict(survey.hears).keys() - survey.links.keys())
+        plain(relay, now, replace(survey, faint=faint, beaconing=survey.beaconing - faint))
 
-    monkeypatch.setattr(script, "Survey", survey)
+    monkeypatch.setattr(Relay, "survey", survey)
     broken, lines = play(
         [Hearing("a", "b", 1, ((10, 55),))], BOTH_WAYS, (9, 40), start(14, "aA", "ours", "300"), mbps=1
     )
@@ -215,25 +216,18 @@ def test_a_start_that_plainly_does_not_fit_is_refused_within_10_s_beside_a_dead_
     assert (replies(lines)[-1].result, replies(lines)[-1].t < 18) == ("refused", True)
 
 
-@pytest.mark.usefixtures("beacons")
-@pytest.mark.parametrize("pair", ["ab", "aB", "Ab", "AB"])
-@pytest.mark.parametrize("ways", [(1, -1), (1,), (-1,)], ids=["both ways", "from us", "to us"])
-def test_a_silent_neighbour_keeps_its_air_for_as_long_as_its_beacons_show_that_it_lives(pair, ways):
-    test_a_long_loss_squeezes_no_start_in_and_it_is_refused_once_the_loss_ends(pair, ways, 90)
-
-
 def test_a_start_is_admitted_within_10_s_of_a_dead_neighbours_return():
     broken, lines = beside_a_dead_relay(Restart(25, "b"))
     assert broken == {"answer"}
     assert 25 < admitted_at(lines, "s") < 35
 
 
-@pytest.mark.usefixtures("beacons")  # so that it waits to the end
 def test_a_start_that_waits_beside_a_dead_neighbour_costs_no_running_stream_a_layer():
     links = link("hx", 4.5, channel=2), link("xy", channel=3), link("ya", channel=4), "aA", "bB"
     events = Crash(5, "b"), start(0, "hx", "running", "news"), start(6, "hA")
     _, lines = play(["ab"], (), (0, 45), *events, links=links)
-    assert [rate.kbps for rate in rates(lines, "running") if rate.t > 20] == []
+    assert admitted_at(lines, "s") > 45
+    assert [rate.kbps for rate in rates(lines, "running") if 20 < rate.t < 45] == []
 
 
 def test_a_start_overloads_no_group_beside_a_silent_rivals_upper_layers():
@@ -258,20 +252,15 @@ def test_a_dead_relay_keeps_no_seat_for_a_stream_that_it_had_stopped():
     assert admitted_at(play(["ab"], (), (0, 50), *events)[1], "ours") < 60
 
 
-TWICE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="seats are told by home, and not by link")
-
-
-@pytest.mark.parametrize(("kbps", "fits"), [pytest.param("200", True, marks=TWICE), ("600", False)])
-def test_a_stream_between_two_dead_relays_keeps_one_seat_and_not_two(kbps, fits):
+@pytest.mark.parametrize("kbps", ["200", "600"])
+def test_a_stream_between_two_relays_that_have_long_been_dead_keeps_no_seat(kbps):
     links = "bB", "ab", "aB", "aA", link("ac", channel=2), link("ad", channel=2)
     events = start(2, "bB", "rival", "450"), Crash(12, "b"), Crash(12, "B"), start(62, "aA", "ours", kbps)
-    assert bool(admitted_at(play([], (), (0, 55), *events, mbps=1, links=links)[1], "ours")) == fits
+    broken, lines = play([], (), (0, 55), *events, mbps=1, links=links)
+    assert not broken
+    assert admitted_at(lines, "ours") < 65
 
 
-# Known issues
-
-
-@known("each side knows only what the other had before the loss")
 def test_two_sides_that_both_start_a_stream_in_a_long_loss_squeeze_neither_in():
     assert "squeezed" not in play(["ab"], BOTH_WAYS, (10, 70), start(11, "bB", "rival"), start(12, "aA", "ours"))[0]
 
@@ -281,7 +270,6 @@ def test_a_start_is_answered_within_10_s_beside_a_dead_neighbour_with_no_way_rou
     assert "answer" not in beside_a_dead_relay()[0]
 
 
-@known("upper layers take a silent neighbour's air in time for the 5%")
 def test_upper_layers_overload_no_group_in_a_long_loss():
     starts = start(0, "bB", "rival", "news"), start(1, "aA", "ours", "news")
     assert "overload" not in play(["ab"], BOTH_WAYS, (10, 45), *starts, mbps=5)[0]
@@ -293,6 +281,5 @@ def test_no_start_is_squeezed_in_at_a_relay_whose_disk_comes_back_old_in_the_sil
 
 
 @known("a neighbour that has never got a datagram through may have all the air")
-@pytest.mark.usefixtures("beacons")
 def test_a_small_start_is_answered_within_10_s_beside_an_idle_neighbour_of_which_only_beacons_have_come():
     assert "answer" not in play(["ab"], BOTH_WAYS, (-60, 30), start(5, "aA", "ours", "50"))[0]

@@ -19,9 +19,6 @@ from tests.protocol.silence.rivals import (
 
 PAIRS = pytest.mark.parametrize("pair", ["ab", "aB", "Ab", "AB"])
 HOPS = pytest.mark.parametrize("control", [FAST, Control(150, 20)], ids=["fast", "slow"])
-OPEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bugs/a-resumption-beside-a-silent-rival.md"
-)
 OURS, RIVAL = start(0, "aA", "ours", "400"), start(4, "bB", "rival", "400", priority=5)
 
 
@@ -167,7 +164,6 @@ def test_a_start_whose_promise_was_lost_counts_in_a_later_fade(at):
     assert not broken & WRONG
 
 
-@OPEN
 def test_a_preempted_stream_does_not_resume_into_the_air_of_a_rival_that_no_other_relay_can_reach():
     links = link("aA", ((0, 1), (8, 0.5))), "bB"
     assert "overload" not in play(["ab"], BOTH_WAYS, (10, 22), OURS, RIVAL, mbps=1, links=links)[0]

@@ -6,12 +6,12 @@ joins a to B on other channels. The fault begins at 15 s.
 
 import pytest
 
-from airfare_lab.scenario import Crash, Hearing, Restart
+from airfare_lab.scenario import Control, Crash, Hearing, Partition, Restart
 from airfare_lab.simulator import Simulation
-from airfare_lab.simulator.hazards import Hazards, OneWayLoss
 from tests.protocol.meshes import link, mesh, replies, start
 from tests.protocol.silence.rivals import BOTH_WAYS, SIZES, WAY_ROUND, WRONG, play
 
+NO_JITTER = Control(150, 0)  # so that a datagram that is lost changes no other's delay
 AFTER = pytest.mark.parametrize("after_s", [1, 5, 20])
 
 
@@ -58,11 +58,13 @@ def test_a_start_after_a_power_cut_waits_at_most_for_the_seats_of_a_relay_that_s
     assert took_s < limit_s
 
 
-def datagrams_to_our_link(*events, losses=()):
+def datagrams_to_our_link(*events):
     """Returns every datagram that a and A receive, with its time."""
     hears = (Hearing("a", "b", 1),)
-    scenario = mesh([link("aA", 1), link("bB", 1)], *events, hears=hears, ladders=SIZES, duration_s=90)
-    simulation, received = Simulation(scenario, Hazards(losses=losses)), []
+    scenario = mesh(
+        [link("aA", 1), link("bB", 1)], *events, hears=hears, ladders=SIZES, control=NO_JITTER, duration_s=90
+    )
+    simulation, received = Simulation(scenario), []
     for host in simulation.hosts["a"], simulation.hosts["A"]:
 
         def receive(datagram, lazy=False, host=host, receive=host.receive):
@@ -74,9 +76,9 @@ def datagrams_to_our_link(*events, losses=()):
     return received
 
 
-def test_with_no_way_round_a_link_gets_the_same_datagrams_whether_its_rival_is_dead_or_unheard():
+def test_with_no_way_round_a_link_gets_the_same_datagrams_whether_its_rival_is_dead_or_cut_off():
     """So any wait that ends in the one case ends in the other. This is the premise of the proof in docs/protocol.md."""
     starts = start(0, "bB", "rival", "800"), start(20, "aA", "ours", "300")
     beside_the_dead = datagrams_to_our_link(*starts, Crash(15, "b"))
     assert beside_the_dead
-    assert beside_the_dead == datagrams_to_our_link(*starts, losses=(OneWayLoss("b", "a", 15, 90, 1),))
+    assert beside_the_dead == datagrams_to_our_link(*starts, Partition(15, ("b", "B")))

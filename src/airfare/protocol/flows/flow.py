@@ -322,9 +322,10 @@ class Flow:
     def _so_far(self, except_in: int = 0) -> Elsewhere:
         """Sums up the path as far as this relay, and the relay itself."""
         ask = self.ask
-        allowed, price, tolls = min(ask.allowed, self.own_cut), ask.price, ask.tolls
+        allowed, price, tolls = ask.allowed, ask.price, ask.tolls
         obstacle = Obstacle.BROKEN if self.block.obstacle is Obstacle.BROKEN else ask.obstacle
-        obstacle = max(obstacle, self.own_block.obstacle)
+        if self.own_cut < allowed or self.own_block.obstacle:
+            allowed, obstacle = min(allowed, self.own_cut), max(obstacle, self.own_block.obstacle)
         for zone, stamp in self.stamps.items():
             if (permit := stamp.permit) is None or zone == except_in:
                 continue

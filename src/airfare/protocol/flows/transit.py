@@ -95,7 +95,7 @@ class Transit:
 
     def __init__(self, peers: Peers, next_hop: NextHop, outputs: list[Output]) -> None:
         self.peers, self.pulses, self.tally = peers, Pulses(peers), Tally(self._crossing)
-        self.beaconing: frozenset[str] = frozenset()  # as in `ports.Survey`
+        self._beaconing: frozenset[str] = frozenset()  # as in `ports.Survey`
         self.next_serial = count(1).__next__
         self.max_hops = MAX_HOPS
         self._next_hop, self._outputs, self._clock = next_hop, outputs, peers.clock
@@ -210,6 +210,12 @@ class Transit:
         """Lifts all thinning, because the relay is starting afresh."""
         for flow, wiring in self._flows.items():
             self._output_thinning(flow, wiring, None)
+
+    def on_beacons(self, beaconing: frozenset[str]) -> None:
+        """A neighbour's silence becomes evidence of a break once its beacons have stopped too."""
+        changed, self._beaconing = beaconing ^ self._beaconing, beaconing
+        silent = [peer for peer in self._to if peer.name in changed and not peer.alive]
+        self._to_update.add([flow for peer in silent for flow in self._to[peer].values()])
 
     def reroute(self) -> None:
         attached = [flow for flow, wiring in self._flows.items() if wiring.upstream]
@@ -404,7 +410,7 @@ class Transit:
         """The radio's word counts, and the routing daemon's. A silence counts unless the relay may well live."""
         peers = self.peers
         if target := flow.target:
-            is_only_unheard = target.name in self.beaconing and target.formats.unreadable is None
+            is_only_unheard = target.name in self._beaconing and target.formats.unreadable is None
             return not (target.link and target.link.kbps and (is_only_unheard or peers.may_be_held_up(target)))
         if flow.next_hop:  # After a pause, its radio may not have listed the link yet.
             return not (peers.follows_a_pause and (peers.linked_to(flow.next_hop) or not peers.by_name))

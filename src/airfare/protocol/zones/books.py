@@ -15,7 +15,7 @@ from airfare.protocol.allocation.facts import LinkFacts, PathFacts, Ruling
 from airfare.protocol.flows.messages import FREE, Permit
 from airfare.protocol.transport.feed import Change, Urgency
 from airfare.protocol.wire import Obstacle, Standing, Terms, from_log_scale, to_log_scale
-from airfare.protocol.zones.links import BusyLink, Links, cached_tag
+from airfare.protocol.zones.links import BusyLink, Links
 from airfare.protocol.zones.messages import LEAD, Claim, Lead
 from airfare.protocol.zones.roll import Member, Roll
 
@@ -93,11 +93,6 @@ class Books:
 
     def has_claims_by(self, member: Member) -> bool:
         return bool(self._entries.get(member))
-
-    def homes_in_touch(self) -> set[int]:
-        """Returns the tags of the homes from which a path that has no break comes to the zone."""
-        whole = (path for path in self._record_of if path.takes_rulings and path.obstacle_elsewhere < Obstacle.BROKEN)
-        return {cached_tag(path.terms.home) for path in whole}
 
     def on_claim(self, member: Member, slot: int, claim: Claim | None) -> None:
         old = self._entries[member].get(slot)
@@ -361,8 +356,14 @@ def _has_both_ends_of_owned_links(entries: list[_Entry]) -> bool:
 
 
 def _layers_sent(entry: _Entry) -> int:
-    """A start may have been refused since it was claimed. If it is admitted, a member that is present will say so."""
-    return entry.claim.layers if entry.claim.standing or not entry.member.is_present else 0
+    """A start may have been refused since it was claimed. If it is admitted, a member that is present will say so.
+
+    A silent member cannot say that a stream has begun since, so that counts as running if it holds airtime.
+    """
+    if entry.member.is_present:
+        return entry.claim.layers if entry.claim.standing else 0
+    may_be_running = entry.claim.standing is Standing.ADMITTED and not entry.member.has_ended
+    return max(entry.claim.layers, min(entry.held, 1) if may_be_running else 0)
 
 
 def _standing(entry: _Entry) -> Standing:

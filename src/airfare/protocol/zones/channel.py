@@ -25,10 +25,8 @@ from airfare.protocol.zones.mail import Mailbox
 from airfare.protocol.zones.membership import Membership
 from airfare.protocol.zones.messages import LinkNews, Role, Seniority, Settled
 from airfare.protocol.zones.neighbourhood import Neighbourhood
-from airfare.protocol.zones.partners import PartnerDigests
 from airfare.protocol.zones.prices import LinkPrices
 from airfare.protocol.zones.routes import Routes, Zone
-from airfare.protocol.zones.told_seats import ToldSeats
 
 
 class Host(Protocol):
@@ -51,9 +49,9 @@ class Host(Protocol):
 
 
 class Channel:
-    def __init__(self, host: Host, number: int, slot: int, digests: PartnerDigests) -> None:
+    def __init__(self, host: Host, number: int, slot: int) -> None:
         self.number = number
-        self.neighbourhood = Neighbourhood(host.transit.peers, number, slot, digests, self.review_soon)
+        self.neighbourhood = Neighbourhood(host.transit.peers, number, slot, self.review_soon)
         self.own: Zone | None = None  # the zone that owns our links
         self.memberships: dict[int, Membership] = {}  # by zone
         self.guards: dict[Peer, Guard] = {}  # of the busy links
@@ -69,12 +67,6 @@ class Channel:
         self._eligible_since = math.inf  # since when no steward senior to us has been within reach
         self._may_revise_at = -math.inf  # a leaky bucket
         self._alarm = Alarm(self._clock, self._review)
-        self._seats = ToldSeats(self._clock, self.guards, self.neighbourhood)
-
-    @property
-    def _is_on_the_air(self) -> bool:
-        """Whether control traffic takes airtime from video, as it does wherever the radio hears real beacons."""
-        return self.neighbourhood.survey.proves_life
 
     def review_soon(self) -> None:
         self._alarm.hurry()
@@ -94,7 +86,6 @@ class Channel:
 
     def add(self, flow: Flow) -> None:
         """Claims a flow that arrives or leaves on this channel, in every zone of which we are a member."""
-        self._seats.review_soon()
         if flow.sender and flow.opened.channel == self.number:
             guard = self.guard_of(flow.sender)
             guard.incoming[flow] = None
@@ -116,7 +107,6 @@ class Channel:
         self.memberships[zone].stamp(flow, self._era)
 
     def remove(self, flow: Flow) -> None:
-        self._seats.review_soon()
         for membership in self.memberships.values():
             if membership.claims_flows:
                 membership.release(flow)
@@ -144,7 +134,6 @@ class Channel:
 
     def report(self, guard: Guard) -> None:
         """Reports a link in the zones of which either end is a member."""
-        self._seats.review_soon()
         peer, prices = guard.peer, self._host.prices
         to = [each for each in self.memberships.values() if each.claims_flows or each.zone.role_of(peer)]
         guard.report(to, self.neighbourhood.share_of_link_to(peer), prices.of(self.number, peer))
@@ -179,7 +168,7 @@ class Channel:
     def _review(self) -> None:
         routes = self._host.routes
         for zone in self._zones.values():
-            zone.choose_route(routes.address, self.neighbourhood.is_crowded, self._is_on_the_air)
+            zone.choose_route(routes.address, self.neighbourhood.is_crowded)
         if self.own and not self.own.is_ours:
             self._heed_warnings(self.own)
         has_left = self._leave_failed_zones()
@@ -282,13 +271,9 @@ class Channel:
         if any(flow.obstacle is not Obstacle.BROKEN for flow in outgoing):
             return c.HASTY_ELECTION_S
         radios, links, tag = self._host.seniority
-        if radios > 1 and self._is_on_the_air:  # In a village, most relays have a second radio.
+        if radios > 1:  # In a village, most relays have a second radio.
             return c.HUB_ELECTION_S + c.HUB_SPREAD_S / (links + tag / (1 << TAG_BITS))
-        return (
-            c.HUB_ELECTION_S
-            if radios > 1
-            else c.ELECTION_S + c.ELECTION_SPREAD_S * (3 - tag / 2**TAG_BITS) / (2 + links)
-        )
+        return c.ELECTION_S + c.ELECTION_SPREAD_S * (3 - tag / (1 << TAG_BITS)) / (2 + links)
 
     def _join_zones(self) -> list[Membership]:
         """Begins a session with each steward that needs to hear from us. Returns those that need new stamps.
@@ -364,9 +349,9 @@ class Channel:
         zone.announce(audience, self._host.routes.address, role, search_hops, self._may_revise)
 
     def _may_revise(self, readers: int) -> bool:
-        """Limits changes of routes, because on real air they cause the losses and delays that change routes again."""
+        """Limits changes of routes, because they cause the losses and delays that change routes again."""
         now = self._clock.now
-        if self._is_on_the_air and now < self._may_revise_at:
+        if now < self._may_revise_at:
             self._alarm.by(self._may_revise_at)
             return False
         self._may_revise_at = max(self._may_revise_at, now - c.REVISION_BURST_S)

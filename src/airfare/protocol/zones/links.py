@@ -42,6 +42,7 @@ class Links:
     def __init__(self, clock: Clock, roll: Roll, allocator: Allocator) -> None:
         self._clock, self._roll, self._allocator = clock, roll, allocator
         self.faded_at = -math.inf  # when any capacity last changed
+        self.has_new_link = False  # whether the zone has come to own a link since its guards were last told
         self._by_ends: dict[tuple[int, int], BusyLink] = {}
         self._once_owned: set[tuple[int, int]] = set()  # in this term
         self._at: defaultdict[int, dict[BusyLink, None]] = defaultdict(dict)  # by the tag of either end
@@ -59,6 +60,9 @@ class Links:
     def is_busy(self, relay: int) -> bool:
         return relay in self._at
 
+    def receivers_of(self, guard: int) -> list[int]:
+        return [link.ends[1] for link in self._at.get(guard, ()) if link.ends[0] == guard]
+
     def acquire(self, guard: str, receiver: str, is_owned: bool, is_tail: bool = False) -> BusyLink:
         ends = cached_tag(guard), cached_tag(receiver)
         if (link := self._by_ends.get(ends)) is None:
@@ -69,6 +73,7 @@ class Links:
                 self._at[end][link] = None
         if is_owned:
             self._once_owned.add(ends)
+            self.has_new_link |= not link.owners
         link.is_tail |= is_tail
         link.uses += 1
         link.owners += is_owned

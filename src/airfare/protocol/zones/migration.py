@@ -3,7 +3,7 @@
 from airfare.protocol.disk import Disk
 
 _SEATS = "base loads", "base loads out of range"
-_RETIRED = *_SEATS, "busy links", "channels", "tags", "upstream neighbours"
+_RETIRED = *_SEATS, "busy links", "channels", "partners", "tags", "upstream neighbours"
 _RETIRED_PREFIXES = "partners/", "refused/"
 
 

@@ -12,24 +12,19 @@ from airfare.protocol.transport.message import Topic
 from airfare.protocol.transport.peer import Peer
 from airfare.protocol.transport.peers import Peers
 from airfare.protocol.zones.constants import CROWD, DEPARTURE_S, FLEETING_S
-from airfare.protocol.zones.messages import Absence, Hello, SeatsByHome, SignOfLife
-from airfare.protocol.zones.partners import PartnerDigests
+from airfare.protocol.zones.messages import Absence, Hello, SignOfLife
 
 
 class Neighbourhood:
-    def __init__(
-        self, peers: Peers, channel: int, slot: int, digests: PartnerDigests, on_change: Callable[[], None]
-    ) -> None:
+    def __init__(self, peers: Peers, channel: int, slot: int, on_change: Callable[[], None]) -> None:
         self.heard: dict[Peer, None] = {}
         self.partners: dict[Peer, None] = {}  # the other ends of our links, whether those are up or down
         self.is_crowded = False
-        self.told_seats: dict[Peer, SeatsByHome] = {}
         self.survey = Survey({}, frozenset())
         self._peers, self._channel, self._slot, self._on_change = peers, channel, slot, on_change
-        self._digests = digests
+        self._digests: dict[Peer, int] = {}  # of each neighbour's partners, by which a steward can tell that it has all
         self._unreadable_at: dict[Peer, tuple[int, ...]] = {}
         self._unreadable: tuple[int, ...] = ()
-        self._seats_at: dict[Peer, SeatsByHome] = {}
         self._heard_tags: tuple[int, ...] = ()
         self._departing: dict[Peer, float] = {}  # until when each counts as heard
         self._heard_since: dict[Peer, float] = {}
@@ -85,23 +80,13 @@ class Neighbourhood:
         self._heard_tags = self._tags_of(self.heard)
         formats = {peer.formats.unreadable for peer in self.heard}
         self._unreadable = tuple(sorted(each for each in formats if each is not None))
-        self._say_hello(self.heard, Urgency.PROMPT)
+        hello = Hello(self._slot, self._channel, reduce(xor, (peer.tag for peer in self.partners), 0), self._unreadable)
+        for peer in self.heard:
+            peer.lane(Topic.ZONES).feed.put(hello, Urgency.PROMPT)
         self._on_change()
 
-    def tell_seats(self, peer: Peer, seats: SeatsByHome) -> None:
-        if seats != self.told_seats.get(peer, ()):
-            self.told_seats[peer] = seats
-            self._say_hello([peer], Urgency.LAZY)
-
-    def _say_hello(self, peers: Iterable[Peer], urgency: Urgency) -> None:
-        partners = reduce(xor, (peer.tag for peer in self.partners), 0)
-        for peer in peers:
-            hello = Hello(self._slot, self._channel, partners, self._unreadable, self.told_seats.get(peer, ()))
-            peer.lane(Topic.ZONES).feed.put(hello, urgency)
-
     def on_hello(self, peer: Peer, hello: Hello) -> None:
-        self._digests.set(self._channel, peer.tag, hello.partners)
-        self._seats_at[peer] = hello.seats
+        self._digests[peer] = hello.partners
         if hello.unreadable != self._unreadable_at.get(peer, ()):
             self._unreadable_at[peer] = hello.unreadable
             self._on_change()
@@ -132,15 +117,14 @@ class Neighbourhood:
                     peer.check_if_quiet()
                     since = max(self._peers.silent_since(peer), self._heard_since.get(peer, -math.inf))
                     dated[tag] = 0 if peer.alive else int(max(self._peers.clock.now - since, 0))
-                digest, is_partner = self._digests.of(self._channel, tag), peer in self.partners
-                seats = self._seats_at.get(peer, ()) if peer in self.heard else ()
-                found.append(Absence(tag, digest, is_partner, dated[tag], self._sign_of(peer), seats))
+                digest, is_partner = self._digests.get(peer), peer in self.partners
+                found.append(Absence(tag, digest, is_partner, dated[tag], self._sign_of(peer)))
         return tuple(found)
 
     def _sign_of(self, peer: Peer) -> SignOfLife:
         if peer.name in self.survey.beaconing:
             return SignOfLife.PRESENT
-        return SignOfLife.RECENT if self.survey.proves_life and peer in self.heard else SignOfLife.NONE
+        return SignOfLife.RECENT if peer in self.heard else SignOfLife.NONE
 
     def _age(self) -> None:
         now = self._peers.clock.now

@@ -45,7 +45,8 @@ class News:
     def on_planned(self) -> None:
         if self._questions:
             self._answer()
-        self._alarm.by(max(self._clock.now, self._reviewed_at + c.NEWS_GAP_S))
+        gap_s = 0 if self._links.has_new_link else c.NEWS_GAP_S
+        self._alarm.by(max(self._clock.now, self._reviewed_at + gap_s))
 
     def close(self) -> None:
         self._alarm.cancel()
@@ -64,7 +65,7 @@ class News:
         The radio learns the first hop's capacity from the load in `groups`, so that must be the first hop's alone.
         """
         now = self._reviewed_at = self._clock.now
-        was_told, self._told = self._told, {}
+        was_told, self._told, self._links.has_new_link = self._told, {}, False
         for link in self._links:
             if (reporter := self._links.reading_of(link)) is None:
                 continue

@@ -18,13 +18,7 @@ from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.peers import Peers
 from airfare.protocol.zones import constants as c
 from airfare.protocol.zones.mail import Mailbox, RemoteMailbox
-from airfare.protocol.zones.messages import Absence, Answer, Call, Card, SeatsByHome, SignOfLife
-
-_MOST_IN_THE_DARK = {
-    SignOfLife.NONE: Clearance.STARTS,
-    SignOfLife.RECENT: Clearance.LAYERS,
-    SignOfLife.PRESENT: Clearance.BASES,  # beside its base layers as they were last known
-}
+from airfare.protocol.zones.messages import Absence, Answer, Call, Card, SignOfLife
 
 
 class Member:
@@ -236,11 +230,6 @@ class Roll:
     def sign_of(self, tag: int) -> SignOfLife:
         return max((absence.sign for absence in self._absences.get(tag, {}).values()), default=SignOfLife.NONE)
 
-    def last_seats_of(self, tag: int) -> SeatsByHome:
-        """Returns what a missing relay told the member that heard it last, unless that one has forgotten."""
-        told = [absence for absence in self._absences.get(tag, {}).values() if absence.seats]
-        return min(told, key=lambda absence: absence.silent_s).seats if told else ()
-
     def seek(self, tag: int, since: float) -> None:
         if tag not in self.sought:
             self.sought[tag] = since
@@ -314,17 +303,20 @@ class Roll:
         return partners if digests == {reduce(xor, (member.tag for member in partners), 0)} else []
 
     def _clearance_in_the_dark(self, tag: int) -> Clearance:
-        """A dead relay and an unheard one look the same, so only time decides."""
+        """A silent relay may still be sending. Starts wait until it answers, or until the radios no longer hear it.
+
+        While its beacons come, only base layers go ahead, beside its own as they were last known.
+        """
         earlier_s = min((absence.silent_s for absence in self._absences.get(tag, {}).values()), default=0)
         since = self.members[tag].silent_since if tag in self.members else math.inf
         since = self.sought[tag] - earlier_s if since == math.inf else since
         clearance = Clearance.NOTHING
-        for wait_s in c.DARK_BASES_S, c.DARK_LAYERS_S, c.DARK_STARTS_S:
+        for wait_s in c.DARK_BASES_S, c.DARK_LAYERS_S:
             if self._clock.now < since + wait_s:
                 self._alarm.by(since + wait_s)
                 break
             clearance = Clearance(clearance + 1)
-        return min(clearance, _MOST_IN_THE_DARK[self.sign_of(tag)])
+        return min(clearance, Clearance.BASES) if self.sign_of(tag) is SignOfLife.PRESENT else clearance
 
     @property
     def _excuse_s(self) -> float:

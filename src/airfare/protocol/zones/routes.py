@@ -42,7 +42,6 @@ class Zone:
         self.is_feared_late = False  # a neighbour has given a new warning
         self.choice: _Choice | None = None  # among `heard`. It is cleared when those or their neighbours change
         self._slot = slot
-        self._is_on_the_air = False
         self._told: dict[Peer, Announcement | None] = {}
         self._announced: Announcement | None = None
         self._has_told_all = False  # whether every neighbour in `_told` has `_announced`
@@ -64,15 +63,12 @@ class Zone:
     def role_of(self, peer: Peer) -> Role:
         return self.heard[peer].role if peer in self.heard else Role.OUTSIDER
 
-    def choose_route(self, address: int, is_in_a_crowd: bool, is_on_the_air: bool) -> None:
+    def choose_route(self, address: int, is_in_a_crowd: bool) -> None:
         """Takes the cheapest of the freshest routes that do not lead through us. On a tie, the parent stays.
 
         Relays that only hear each other lose datagrams most often, so each keeps a steward of its own. But a crowd has
-        many ways round, and would otherwise have many stewards that all read the same facts. And on real air,
-        the mail of further stewards costs more than they save, so any hop on the channel counts as a link.
+        many ways round, and would otherwise have many stewards that all read the same facts.
         """
-        if is_on_the_air != self._is_on_the_air:
-            self._is_on_the_air, self.choice = is_on_the_air, None
         if self.is_ours:
             return
         if self.has_ended or not (choice := self.choice or self._choose(address)):
@@ -83,14 +79,12 @@ class Zone:
         self.links = min([self.links, links, *in_earshot])
         heard, old = self.heard[parent], self.route
         delay_ms = milliseconds(heard.delay_ms / 1000 + parent.trips.delay_s)
-        least_step_ms = c.DELAY_STEP_MS if is_on_the_air else 0
-        if old and old.path == heard.path and abs(delay_ms - old.delay_ms) <= max(0.2 * old.delay_ms, least_step_ms):
+        if old and old.path == heard.path and abs(delay_ms - old.delay_ms) <= max(0.2 * old.delay_ms, c.DELAY_STEP_MS):
             delay_ms = old.delay_ms
         self.parent, self.route = parent, replace(heard, cost=min(cost, 2**16 - 1), delay_ms=delay_ms, links=self.links)
 
     def _choose(self, address: int) -> _Choice | None:
         """The choice is kept only if all the neighbours are alive, since a lost one becomes unusable with time."""
-        link_cost = c.EARSHOT_COST if self._is_on_the_air else c.LINK_COST
         usable, links, is_lasting = [], self.links, True
         for peer, heard in self.heard.items():
             if address in heard.path or len(heard.path) >= c.MAX_MAIL_HOPS:
@@ -101,7 +95,7 @@ class Zone:
                     continue
             hop_cost = self._hop_cost(peer)
             usable.append((is_lost, -heard.search, heard.cost + hop_cost, peer is not self.parent, peer.tag, peer))
-            if hop_cost <= link_cost and heard.links + 1 < links:
+            if hop_cost <= c.LINK_COST and heard.links + 1 < links:
                 links = heard.links + 1
         if not usable:
             return None
@@ -148,7 +142,7 @@ class Zone:
             had = self._told[peer] = was_told.get(peer)
             if had == new:
                 continue
-            if had and self._is_on_the_air and not self._needs_revisions(peer, address):
+            if had and not self._needs_revisions(peer, address):
                 self._has_told_all = False
                 continue
             can_wait = had and replace(had, role=role) == new and self.role_of(peer)

@@ -1,13 +1,15 @@
 """Stands in for the base layers of rivals that are alive, as their beacons show, but whose claims cannot reach us.
 
 All that is known of them is the base load that our members' groups had under their last steward. What our own books do
-not explain of that is taken to be a stream of the highest rank beside the missing relay.
+not explain of that is taken to be a stream of the highest rank beside the missing relay. That load also counts
+preempted streams, and may be old. So it never takes the airtime of a stream that is running when the rival is missed.
 """
 
 import math
 
 from airfare.protocol.allocation.allocator import Allocator
 from airfare.protocol.allocation.facts import LinkFacts, PathFacts
+from airfare.protocol.constants import MAX_LOAD
 from airfare.protocol.encoding import link_of
 from airfare.protocol.wire import Standing, Terms
 from airfare.protocol.zones.links import Links
@@ -26,6 +28,8 @@ class UnheardRivals:
 
     def review(self) -> None:
         roll = self._roll
+        if not (roll.sought or self._path):
+            return
         unheard = [tag for tag in roll.sought if tag not in roll.members and roll.sign_of(tag) is SignOfLife.PRESENT]
         unheard = [tag for tag in unheard if not roll.covering(tag)]
         if self._path and self._relay not in unheard:
@@ -41,9 +45,10 @@ class UnheardRivals:
             self._allocator.set_path(self._path)
 
     def _unexplained_load(self) -> float:
-        loads = (
-            reporter[1].earlier_base_load - self._allocator.load_of(link.facts).base_load
-            for link in self._links
-            if link.owners and (reporter := self._links.reading_of(link))
-        )
-        return min(max(loads, default=0), 1)
+        unexplained = running = 0.0
+        for link in self._links:
+            if link.owners and (reporter := self._links.reading_of(link)):
+                load = self._allocator.load_of(link.facts)
+                unexplained = max(unexplained, reporter[1].earlier_base_load - load.base_load)
+                running = max([running, *(min(group.load, group.base_load) for group in load.groups)])
+        return min(unexplained, MAX_LOAD - running)
