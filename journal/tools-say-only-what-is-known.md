@@ -31,3 +31,13 @@ The second part's group travels in `LinkNews.priced`, which only the status read
 
 The load is the allocator's, as in `airfare why`. Where a gate's streams borrow, the allocator counts against a limit that is higher than the learned one, so 7,000 of 7,412 kbps shows as 76%.
 A limit that no stream crosses is listed with no load, because a load counts only reservations.
+
+## The watch page
+
+The page opened the video again 3 s after any fatal error, which emptied up to 150 s of buffer. After a failed download it now asks hls.js to load again, and reopens only once the buffer is empty.
+
+A phone stayed frozen for up to 82 s after a repair, while its old connection backed off. The page now reopens a picture that stands still for 4 s after an outage has ended.
+It does so once for each outage, because on a path that is merely slow each new connection would lose half a segment. The test uses hls.js with its timeouts lifted, and not a phone's own player.
+
+Behind a relay that shapes, the origin never explained a low picture, since a viewer may borrow far more than its grant. Only the player knows what it shows, so the status now gives the reason and the best rendition's height, and the page compares.
+A title whose renditions state no sizes, or all have one size, still gets no explanation there.

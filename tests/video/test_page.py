@@ -2,6 +2,8 @@
 
 import asyncio
 import itertools
+import json
+import re
 import shutil
 from contextlib import asynccontextmanager, suppress
 
@@ -23,6 +25,12 @@ from tests.video.layouts import HEIGHTS, LAYOUTS
 pytestmark = pytest.mark.realtime
 
 PATIENCE_MS = 40_000
+PATIENT = {"maxTimeToFirstByteMs": 600_000, "maxLoadTimeMs": 600_000}  # as a phone's own player is
+IMPATIENT = {"errorRetry": None}  # Each failed download is fatal, as it otherwise is after half a minute of them.
+SET_LOAD_POLICY = """Object.defineProperty(window, "Hls", {configurable: true, set(value) {
+  Object.assign(value.DefaultConfig.fragLoadPolicy.default, %s);
+  Object.defineProperty(window, "Hls", {value});
+}})"""
 PLAY_TO_THE_END = """url => new Promise((ended, failed) => {
   const video = Object.assign(document.createElement("video"), {muted: true, autoplay: true}), hls = new Hls();
   video.onended = () => ended(video.videoHeight);
@@ -93,6 +101,81 @@ async def test_a_paused_video_stays_paused_when_the_page_opens_it_again_after_a_
         await page.unroute_all()
         await page.wait_for_function("document.querySelector('video').readyState >= 2")
         assert await page.evaluate("(({paused, ended}) => paused && !ended)(document.querySelector('video'))")
+
+
+@pytest.fixture
+def long_film(television):
+    folder = television / "Long film"
+    folder.mkdir()
+    source = ["-f", "lavfi", "-i", "testsrc2=s=64x36:r=4", "-t", "300", "-g", "8", "-pix_fmt", "yuv420p", "-b:v", "30k"]
+    layout = ["-f", "hls", "-hls_time", "2", "-hls_playlist_type", "vod", "-master_pl_name", "master.m3u8"]
+    ffmpeg.run([*source, *layout, str(folder / "video.m3u8")])
+    return television
+
+
+async def play_the_long_film(page, fate_of_segment, load_policy):
+    """`fate_of_segment` takes a segment's number, and gives "fail", "hang", or None to let it pass."""
+
+    async def handle(route):
+        fate = fate_of_segment(int(re.search(r"video(\d+)\.ts", route.request.url)[1]))
+        if fate != "hang":
+            await (route.fulfill(status=404) if fate else route.continue_())
+
+    await page.add_init_script(SET_LOAD_POLICY % json.dumps(load_policy))
+    await page.reload()
+    await page.route(re.compile(r"video\d+\.ts"), handle)
+    await page.get_by_role("link", name="Long film").click()
+    await page.wait_for_function("document.querySelector('video').currentTime > 0.5")
+    await page.evaluate("window.film = document.querySelector('video'), window.emptied = 0")
+    await page.evaluate("film.addEventListener('emptied', () => emptied++)")
+
+
+@pytest.mark.parametrize("is_low", [True, False])
+@in_a_loop
+async def test_behind_a_relay_that_shapes_a_low_grant_is_explained_only_if_the_picture_is_low(long_film, is_low):
+    master = long_film / "Long film/master.m3u8"
+    best = "1280x720" if is_low else "64x36"  # Both variants have the same small picture.
+    master.write_text(f"{master.read_text()}#EXT-X-STREAM-INF:BANDWIDTH=3000000,RESOLUTION={best}\nbest.m3u8\n")
+    shutil.copy(master.with_name("video.m3u8"), master.with_name("best.m3u8"))
+    home = Home()
+    home.shapes, home.kbps = True, 500
+    async with origin(long_film, home) as player, page_of(player) as page:
+        await play_the_long_film(page, lambda _: None, {})
+        if is_low:
+            await says(page, "The picture is lower")
+        else:
+            await page.wait_for_function("film.currentTime > 12")
+            assert await page.locator("#notice").text_content() == ""
+
+
+@in_a_loop
+async def test_the_page_plays_on_from_its_buffer_while_downloads_fail_and_then_loads_the_rest(long_film):
+    failures = []
+
+    def fate_of_segment(number):
+        if number == 50 and len(failures) < 2:
+            failures.append(number)
+            return "fail"
+        return None
+
+    async with origin(long_film, Home()) as player, page_of(player) as page:
+        await play_the_long_film(page, fate_of_segment, IMPATIENT)
+        await page.wait_for_function("emptied || film.buffered.end(film.buffered.length - 1) > 110")
+        assert (len(failures), await page.evaluate("emptied")) == (2, 0)
+
+
+@in_a_loop
+async def test_a_picture_that_stays_frozen_after_an_outage_is_opened_again_where_it_stopped(long_film):
+    fates = {2: "hang"}
+    async with origin(long_film, home := Home()) as player, page_of(player) as page:
+        await play_the_long_film(page, lambda number: fates.pop(number, None), PATIENT)
+        home.grant(State.STALLED)
+        await says(page, "path to you is broken")
+        await page.wait_for_function("film.currentTime > 3")
+        home.grant(State.ACTIVE, home.kbps)
+        await page.wait_for_function("emptied && film.currentTime > 0")
+        assert await page.evaluate("film.currentTime") > 3
+        await page.wait_for_function("film.currentTime > 5")
 
 
 @in_a_loop

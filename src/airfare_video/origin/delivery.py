@@ -60,13 +60,16 @@ class Report(msgspec.Struct, frozen=True):
     kbps: Kbps = 0
     cause: Cause | None = None
     not_steered: str = ""  # why the origin could not choose the rendition, if it tried
+    if_low: str = ""  # the message for a player that may borrow air, if it finds its picture under `best_height`
+    best_height: int = 0  # in pixels; 0 if the manifest does not say
 
     @classmethod
     def of(cls, household: Household, viewer: Viewer) -> "Report":
         status, cause = household.status(viewer), household.reservation.cause
-        message = SENTENCES.get(status, "")
+        message, if_low = SENTENCES.get(status, ""), ""
         if status is Status.ACTIVE and household.reservation.booking and not household.reservation.booking.cap:
-            message = LOW_PICTURE if household.share(viewer) < viewer.top_kbps and not household.is_shaped else ""
+            if_low = LOW_PICTURE if household.share(viewer) < viewer.top_kbps else ""
+            message = "" if household.is_shaped else if_low
         if status is Status.UNMANAGED and household.reservation.is_local:
             message = ""
         if status is Status.PREEMPTED and household.reservation.status is Status.ACTIVE:
@@ -76,7 +79,8 @@ class Report(msgspec.Struct, frozen=True):
         if status in (Status.STARTING, Status.STALLED) and household.reservation.relay_is_in_trouble:
             message = NO_RELAY
         kbps = 0 if household.reservation.is_unlimited else round(household.share(viewer))
-        return cls(status, message, kbps, cause, viewer.obstacle)
+        best_height = max((each.size[1] for each in viewer.title.renditions if each.size), default=0)
+        return cls(status, message, kbps, cause, viewer.obstacle, if_low, best_height)
 
 
 def turn_away(ask: Ask, viewer: Viewer) -> web.Response:

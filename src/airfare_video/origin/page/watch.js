@@ -6,17 +6,28 @@ const make = (tag, properties) => Object.assign(document.createElement(tag), pro
 const ASK_EVERY_MS = 2000;
 const LOW_FOR_MS = 6000; // Every stream begins low, which is not worth a remark.
 const RETRY_MS = 3000;
+const FROZEN_MS = 4000; // After an outage the old connection may wait for minutes, so a new one is opened after this.
+const LEAST_BUFFER_S = 1;
 const NO_ANSWER = "The video's server cannot be reached just now. The video goes on by itself when it can.";
 const NO_PLAYER = "This browser cannot play the video. Try another, or one of the addresses below.";
 
 const video = $("video");
 const screenName = Math.random().toString(36).slice(2); // It tells this screen from others in the same house.
 
+function bufferedAheadS() {
+  const { buffered, currentTime } = video;
+  const ranges = Array.from({ length: buffered.length }, (_, i) => [buffered.start(i), buffered.end(i)]);
+  return (ranges.find(([start, end]) => start <= currentTime && currentTime <= end)?.[1] ?? currentTime) - currentTime;
+}
+
 class Viewing {
   #hls = null;
   #timer = 0;
   #over = false;
   #failedAt = null;
+  #canLoadAgain = false; // Only a download has failed, so the player can go on with what it has.
+  #hadOutage = false; // since the video was last opened
+  #moved = { to: 0, at: 0 }; // the video's position, and when that last changed or had a reason not to
   #resumeAt = 0;
   #lowSince = null;
   #isPaused = false; // by the viewer
@@ -33,8 +44,7 @@ class Viewing {
   goOnAfterStop() {
     if (!this.#isStopped) return;
     this.#isStopped = this.#isPaused = false;
-    this.#fail();
-    this.#open();
+    this.#reopen();
     this.#timer = setTimeout(() => this.#check(), ASK_EVERY_MS);
   }
 
@@ -48,9 +58,10 @@ class Viewing {
   #open() {
     this.#detach();
     this.#failedAt = null;
+    this.#hadOutage = false;
     if (window.Hls?.isSupported()) {
       this.#hls = new Hls({ startPosition: this.#resumeAt || -1 });
-      this.#hls.on(Hls.Events.ERROR, (_, { fatal }) => fatal && this.#fail());
+      this.#hls.on(Hls.Events.ERROR, (_, { fatal, type }) => fatal && this.#fail(type === Hls.ErrorTypes.NETWORK_ERROR));
       this.#hls.loadSource(this.url.href);
       this.#hls.attachMedia(video);
     } else {
@@ -67,7 +78,8 @@ class Viewing {
     video.load();
   }
 
-  #fail() {
+  #fail(canLoadAgain = false) {
+    this.#canLoadAgain = canLoadAgain && (this.#canLoadAgain || !this.#failedAt);
     this.#failedAt ??= Date.now();
     if (!this.title.live) this.#resumeAt = video.currentTime || this.#resumeAt;
   }
@@ -79,8 +91,29 @@ class Viewing {
     const mayRetry = !["refused", "stopped"].includes(report.state);
     this.#isStopped = report.state === "stopped";
     if (this.#isStopped) return; // An operator meant it, so the page does not start again by itself.
-    if (this.#failedAt && mayRetry && Date.now() > this.#failedAt + RETRY_MS) this.#open();
+    if (this.#isFrozenAfterOutage(report)) this.#reopen();
+    else if (this.#failedAt && mayRetry && Date.now() > this.#failedAt + RETRY_MS) this.#retry();
     this.#timer = setTimeout(() => this.#check(), ASK_EVERY_MS);
+  }
+
+  /** On a path that is only slow, a new connection would throw away half a segment and gain nothing. */
+  #isFrozenAfterOutage({ state }) {
+    this.#hadOutage ||= !state || state === "stalled";
+    const shouldMove = ["active", "unmanaged"].includes(state) && !video.paused && !video.ended;
+    if (!shouldMove || video.currentTime !== this.#moved.to) this.#moved = { to: video.currentTime, at: Date.now() };
+    return this.#hadOutage && Date.now() > this.#moved.at + FROZEN_MS;
+  }
+
+  /** Opening the video again empties its buffer, so that waits until the buffer has been played. */
+  #retry() {
+    if (!this.#canLoadAgain || bufferedAheadS() < LEAST_BUFFER_S) return this.#reopen();
+    this.#failedAt = null;
+    this.#hls.startLoad(video.currentTime, true);
+  }
+
+  #reopen() {
+    this.#fail();
+    this.#open();
   }
 
   async #report() {
@@ -92,12 +125,14 @@ class Viewing {
     }
   }
 
-  #say({ state, message }) {
+  /** A player that borrows idle air may play above its grant, so only the page can tell that its picture is low. */
+  #say({ state, message, if_low, best_height }) {
+    if (video.videoHeight > 0 && video.videoHeight < best_height) message ||= if_low;
     const low = state === "active" && message;
     this.#lowSince = low ? (this.#lowSince ?? Date.now()) : null;
     const tooSoon = low && Date.now() < this.#lowSince + LOW_FOR_MS;
     const unplayable = !this.#hls && !video.canPlayType("application/vnd.apple.mpegurl");
-    const failed = this.#failedAt ? "The video could not be played. Trying again…" : "";
+    const failed = this.#failedAt && !(this.#canLoadAgain && bufferedAheadS() >= LEAST_BUFFER_S) ? "The video could not be played. Trying again…" : "";
     $("#notice").textContent = unplayable ? NO_PLAYER : (!tooSoon && message) || failed;
     if (state === "stopped") $("#notice").append(" Choose it again in a while to go on.");
   }
