@@ -57,6 +57,9 @@ class WatchedRelay(Relay):
         status = self.status()
         assert "malformed" not in status.dropped, f"{self.name} cannot read what a neighbour wrote"
         msgspec.json.encode([status, sessions, self.is_behind, self.is_starved, self.price_total])
+        live = list(self.listing(self._clock.now, with_ended=False))
+        whole = list(self.listing(self._clock.now, with_ended=True))
+        assert len(whole) == len(live) + self.ended_streams, f"{self.name} miscounts the streams that have ended"
         for name in [*(session.stream.name for session in sessions), *self.in_doubt]:
             msgspec.json.encode([self.session(name), self.stream(name), self.suspected_since(name)])
             msgspec.json.encode(self.ended_s(self._clock.now, name))

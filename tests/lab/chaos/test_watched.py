@@ -7,7 +7,7 @@ from airfare import daemon
 from airfare_lab import simulator
 from airfare_lab.chaos import watched
 
-OUTSIDE_THE_PROTOCOL = {"rekey"}  # It only replaces the keyring.
+OUTSIDE_THE_PROTOCOL = {"rekey", "on_fresh_start"}  # One replaces the keyring, and the other is the daemon's callback.
 ONLY_FOR_BORROWERS = {"note_sated"}  # Chaos has none. `tests/protocol/test_sated.py` calls it under faults.
 
 
