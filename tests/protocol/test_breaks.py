@@ -121,14 +121,14 @@ def test_a_sender_that_has_been_told_of_its_stall_is_told_of_no_more_suspicions(
     assert simulation.relay("a").suspected_since("s") == math.inf
 
 
-@pytest.mark.parametrize("paused_at", [12.5, 12.9, 13.0, 13.5])
+@pytest.mark.parametrize("paused_at", [12.0, 12.4, 12.5, 13.0])
 def test_a_sender_does_not_stall_itself_in_the_past_for_a_suspicion_that_has_long_stood(paused_at):
     events = start(0, "ab"), Crash(10, "b"), Pause(paused_at, "a")
     simulation = Simulation(scenario := mesh(["ab"], *events, control=Control(600, 0), duration_s=16))
     lines = simulation.finish()
     assert not any("malformed" in host.relay.status().dropped for host in simulation.hosts.values() if host.relay)
     assert not check(scenario, lines)
-    assert min(paused_at, 12.9) <= rates(lines, "s")[-1].t <= 13
+    assert min(paused_at, 12.4) <= rates(lines, "s")[-1].t <= 12.5
 
 
 @pytest.mark.parametrize(("hops", "delay_ms"), [(1, 600), (7, 400)])
@@ -138,7 +138,7 @@ def test_a_break_is_reported_within_3_s_on_slow_hops(hops, delay_ms):
     kept_promises(mesh(list(map(link, links)), *events, control=Control(delay_ms, 0), duration_s=35))
 
 
-@pytest.mark.parametrize(("hops", "delay_ms"), [(1, 600), (1, 900), (3, 400), (5, 400), (7, 250), (8, 290)])
+@pytest.mark.parametrize(("hops", "delay_ms"), [(1, 600), (1, 800), (2, 440), (3, 325), (5, 230), (8, 190)])
 def test_slow_hops_carry_a_stream_until_a_break_and_report_that_within_3_s(hops, delay_ms):
     for at in 25, 25.12, 25.24:
         _, lines = kept_promises(path(hops, Crash(at, RELAYS[hops]), control=Control(delay_ms, 0), duration_s=30))

@@ -1,7 +1,7 @@
 """A stream whose path is broken must be reported `stalled` within 3 s (docs/promises.md, "Stalls")."""
 
 import runpy
-from itertools import pairwise
+from itertools import pairwise, product
 from random import Random
 
 import pytest
@@ -63,13 +63,35 @@ def test_two_relays_on_a_slow_hop_do_not_go_on_telling_each_other_that_they_are_
         assert simulation.grant("s").state is State.ACTIVE
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-stale-rate-on-slow-hops.md")
-def test_a_very_slow_link_that_fails_only_in_the_streams_direction_stalls_it_within_3_s():
-    hazards = Hazards(losses=(OneWayLoss("b", "c", 20, 99, 1),))
-    assert last_active(Simulation(path(2, control=Control(600, 0), duration_s=35), hazards).finish()) <= 20 + 3
+@pytest.mark.parametrize(("hops", "hop_ms"), [(1, 800), (2, 440), (4, 265)])
+def test_a_very_slow_link_that_fails_only_in_the_streams_direction_stalls_it_within_3_s(hops, hop_ms):
+    for t in (20 + n / 10 for n in range(7)):
+        hazards = Hazards(losses=(OneWayLoss(RELAYS[hops - 1], RELAYS[hops], t, 99, 1),))
+        simulation = Simulation(path(hops, control=Control(hop_ms, 0), duration_s=28), hazards)
+        assert t < last_active(simulation.finish()) <= t + 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-stale-rate-on-slow-hops.md")
+def is_stalled_3_s_after_a_cut(queued, queue_s, growth):
+    """A queue before the cut goes on delivering the stream, so the 3 s count from the last packet that arrives."""
+    for t in 20, 20.25, 20.5:
+        end = t + 3 + (queue_s if queued == "cd" else 0)
+        hazards = Hazards(losses=(OneWayLoss("c", "d", t, 99, 1),))
+        simulation = Simulation(path(3, control=Control(5, 0), duration_s=end), hazards)
+        add_queue(simulation, queued, lambda now: min(max(growth * (now - 5), 0), queue_s))
+        yield rates(simulation.finish(), "s")[-1].state is State.STALLED
+
+
+@pytest.mark.parametrize("queued", ["ba", "dc", "cd"])
+@pytest.mark.parametrize(("queue_s", "growth"), [*product([0.6, 1.2, 1.7], [0.15, 100]), (3.5, 100)])
+def test_a_cut_in_the_streams_direction_stalls_it_within_3_s_beside_any_one_queue(queued, queue_s, growth):
+    assert all(is_stalled_3_s_after_a_cut(queued, queue_s, growth))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/one-limit-for-slow-routes.md")
+def test_a_cut_in_the_streams_direction_stalls_it_within_3_s_while_a_queue_grows_past_2_s():
+    assert all(is_stalled_3_s_after_a_cut("dc", 3.5, 0.15))
+
+
 @pytest.mark.parametrize("cut", [["cd"], ["cd", "dc"]], ids=["one way", "both ways"])
 def test_a_cut_behind_queues_toward_the_home_stalls_the_stream_within_3_s(cut):
     hazards = Hazards(losses=tuple(OneWayLoss(*ends, 40, 99, 1) for ends in cut))

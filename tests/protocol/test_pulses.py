@@ -122,9 +122,12 @@ def test_a_stream_runs_on_when_five_relays_become_starved_at_any_moment(apart_s)
         assert [rate.state for rate in rates(lines, "s")] == [State.ACTIVE]
 
 
-@pytest.mark.parametrize("control", [Control(345, 5), Control(320, 5, 0.03), Control(335, 20, 0.05)])
-def test_a_stream_runs_on_along_the_slowest_route_that_is_admitted(control):
-    lines = Simulation(path(7, start(0, "ha", "back"), control=control, duration_s=70, seed=0)).finish()
+@pytest.mark.parametrize(
+    ("hops", "control"), [(7, Control(190, 5)), (4, Control(260, 5, 0.03)), (2, Control(420, 20, 0.05))]
+)
+def test_a_stream_runs_on_along_the_slowest_route_that_is_admitted(hops, control):
+    back = start(0, RELAYS[hops] + "a", "back")
+    lines = Simulation(path(hops, back, control=control, duration_s=70, seed=0)).finish()
     assert [rate.state for name in ("s", "back") for rate in rates(lines, name)] == [State.ACTIVE] * 2
 
 

@@ -78,7 +78,7 @@ class Hop:
         self.sent_route: Route | None = None
         self.flow = Flow(name, next_hop, opened, ask, stand_in(name=str(self.index - 1)) if self.index else None)
         if not self.is_last:
-            self.flow.target = stand_in(name=next_hop, late=False, trips=stand_in(measured_delay_s=0))
+            self.flow.target = stand_in(name=next_hop, late=False, trips=stand_in(news_s=0))
             self.flow.owner = ZONE + 1 + self.index
             self.flow.stamps[self.flow.owner] = _PermittedStamp(0, is_stewards=True)
         self._update()

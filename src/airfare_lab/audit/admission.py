@@ -4,7 +4,8 @@ A stream is `squeezed` in if base layers, with its own, overload one of its grou
 streams count, and so do seats. A stalled or preempted stream has a seat for 10 s, unless it is being stopped.
 
 A `refusal` is needless if, from 6 s before the start, its route was whole, and admitted base layers with its own would
-have loaded its groups to 0.90 or less at the worst. A route of over 8 hops that takes over 1.44 s may be refused.
+have loaded its groups to 0.90 or less at the worst. A route that takes over 1.44 s may be refused, and
+whatever a hop's round trip takes beyond 360 ms counts in full.
 """
 
 from collections.abc import Iterator
@@ -21,7 +22,7 @@ from airfare_lab.audit.streams import History
 
 MEMORY_S = 6.0  # how far back "at the worst" looks
 ROOMY = 0.90  # a start that would load its groups to this or less must be admitted
-SLOW_HOPS, SLOWEST_ROUTE_MS = 8, 1440  # a route that exceeds both is promised nothing but a refusal
+PROMISED_HOP_MS, SLOWEST_ROUTE_MS = 180, 1440  # a slower route is promised nothing but a refusal
 SEAT_S = 10.0  # a stream's airtime is kept from new starts for this long after it was last active
 SEAT_KNOWN_S = 3.0  # a seat is kept on the links that were up from this long before then, even if a relay was not
 
@@ -39,7 +40,8 @@ def refusal(run: Run, bases: BaseLoads) -> Iterator[Breach]:
 def _is_too_slow(run: Run, stream: History) -> bool:
     control = run.air.scenario.control
     hops = max(len(path) - 1 for path, when in stream.route.paths.items() if when.at(stream.opening.sent))
-    return hops > SLOW_HOPS and hops * (control.hop_delay_ms + control.jitter_ms) > SLOWEST_ROUTE_MS
+    hop_ms = control.hop_delay_ms + control.jitter_ms
+    return hops * max(hop_ms, 2 * hop_ms - PROMISED_HOP_MS) > SLOWEST_ROUTE_MS
 
 
 class Admissions:

@@ -1,11 +1,11 @@
-"""Routes of more than eight hops."""
+"""Routes of more than eight hops, and routes that are too slow for news to cross in time."""
 
+from itertools import dropwhile
 from string import ascii_lowercase
 
 import pytest
 
 from airfare.model.stream import MAX_HOPS, DeadEnd, Result, Start, State, Stream
-from airfare.protocol.flows.head_end import HeadEnd
 from airfare_lab.audit import check
 from airfare_lab.scenario import Control, Crash, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
@@ -49,8 +49,8 @@ def test_a_start_on_sixteen_hops_that_news_cannot_cross_in_time_is_refused_as_to
     assert (again.result, again.cause.dead_end) == (Result.REFUSED, DeadEnd.TOO_FAR)
 
 
-@pytest.mark.parametrize(("hops", "hop_ms"), [(8, 300), (9, 160), (16, 90)])
-def test_a_start_is_admitted_on_eight_slow_hops_and_on_more_that_are_as_quick_as_promised(hops, hop_ms):
+@pytest.mark.parametrize(("hops", "hop_ms"), [(1, 800), (8, 180), (9, 160), (16, 90)])
+def test_a_start_is_admitted_on_any_route_that_is_as_quick_as_promised(hops, hop_ms):
     links, lossy = chain(RELAYS[: hops + 1]), Control(hop_ms, 0, 0.05)
     for seed in range(4):
         scenario = mesh(links, start(0, "a" + RELAYS[hops]), control=lossy, max_hops=hops, duration_s=10, seed=seed)
@@ -62,16 +62,14 @@ def test_a_start_that_pauses_have_delayed_on_sixteen_quick_hops_is_admitted():
     assert [reply.result for reply in replies(kept_promises(line(QUICK[1], *pauses, duration_s=10))[1])] == [Result.OK]
 
 
-@pytest.fixture
-def admitted_anyway(monkeypatch):
-    """Stands in for a reroute, which can take an admitted stream to a route on which a start would be refused."""
-    monkeypatch.setattr(HeadEnd, "_is_too_slow", lambda *_: False)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-route-too-slow-for-its-news.md")
-def test_a_stream_on_eight_hops_of_290_ms_is_cut_within_2_s():
-    links = [*chain(RELAYS[:8]), link("hi", ((0, 40), (30, 1.5)))]
-    kept_promises(mesh(links, start(0, "ai", ladder="news"), control=Control(290, 0)))
+@pytest.mark.parametrize(
+    ("hops", "hop_ms"), [(1, 900), (2, 600), (3, 400), (4, 500), (5, 400), (7, 250), (7, 345), (8, 200), (8, 290)]
+)
+def test_a_start_on_a_few_hops_that_news_may_not_cross_in_time_is_refused_as_too_far(hops, hop_ms):
+    simulation = Simulation(mesh(chain(RELAYS[: hops + 1]), control=Control(hop_ms, 0), duration_s=40))
+    simulation.run_until(10)
+    reply = ask(simulation, "a", Start(Stream("s", RELAYS[hops], LADDERS["news"], 0)))
+    assert (reply.result, reply.cause.dead_end) == (Result.REFUSED, DeadEnd.TOO_FAR)
 
 
 def set_control(simulation, control):
@@ -86,20 +84,50 @@ def test_a_stream_is_stalled_for_as_long_as_its_sixteen_hops_are_too_slow_for_ne
     for t, control in (10, SLOW), (130, QUICK[1]):
         simulation.run_until(t)
         set_control(simulation, control)
-    stalled, *resumed = [each for each in rates(simulation.finish(), "s") if each.t > 10]
+    later = [each for each in rates(simulation.finish(), "s") if each.t > 10]
+    stalled, *resumed = dropwhile(lambda rate: rate.kbps == LADDERS["news"][0][0], later)
     assert (stalled.state, stalled.t < 16) == (State.STALLED, True)
     assert {each.state for each in resumed} == {State.ACTIVE}
     assert 130 < resumed[0].t < 140
 
 
+SLOWED = Control(100, 10, 0.05)  # sixteen such hops take 1.7 s
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
-def test_sixteen_hops_that_slow_down_to_2_s_carry_a_stream_until_a_break_and_report_that_within_3_s(seed):
+def test_sixteen_hops_that_slow_down_to_1700_ms_carry_a_stream_until_a_break_and_report_that_within_3_s(seed):
     crashes = [Crash(100 + 0.8 * n, RELAYS[-1 - n]) for n in range(5)]
     simulation = Simulation(line(QUICK[1], *crashes, duration_s=106, seed=seed))
     simulation.run_until(10)
-    set_control(simulation, Control(120, 10, 0.05))
+    set_control(simulation, SLOWED)
     assert 100 < stalls(simulation.finish())[0] <= 103
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("hops", "slowed"), [(16, SLOWED), (8, Control(200, 0)), (3, Control(370, 0))])
+def test_a_stream_whose_route_has_become_slow_keeps_only_its_base_layer_until_that_is_quick_again(hops, slowed):
+    started = start(0, "a" + RELAYS[hops], ladder="news")
+    simulation = Simulation(mesh(chain(RELAYS[: hops + 1]), started, control=QUICK[1], max_hops=hops, duration_s=100))
+    granted = []
+    for t, control in (10, slowed), (55, QUICK[1]), (100, QUICK[1]):
+        simulation.run_until(t)
+        granted.append(simulation.grant("s").kbps)
+        set_control(simulation, control)
+    assert granted[0] == granted[2] > granted[1] == LADDERS["news"][0][0]
+    assert not stalls(simulation.finish())
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("hops", "slowed"), [(16, SLOWED), (8, Control(200, 0)), (8, Control(290, 0))])
+@pytest.mark.parametrize("mbps", [1.5, 0.3], ids=["a cut", "a preemption"])
+def test_a_fade_at_the_end_of_a_route_that_has_become_slow_overloads_it_for_under_2_s(hops, slowed, mbps):
+    links = [*chain(RELAYS[:hops]), link(RELAYS[hops - 1 : hops + 1], ((0, 40), (55, mbps)))]
+    started = start(0, "a" + RELAYS[hops], ladder="news")
+    simulation = Simulation(mesh(links, started, control=QUICK[1], max_hops=hops, duration_s=62))
+    simulation.run_until(10)
+    set_control(simulation, slowed)
+    assert "overload" not in check(simulation.scenario, simulation.finish())
 
 
 @pytest.mark.parametrize("control", QUICK)
@@ -120,7 +148,7 @@ def moved_to_sixteen_hops(control):
     return mesh(links, start(0, ENDS), control=control, max_hops=MAX_HOPS, reroute_s=5)
 
 
-@pytest.mark.parametrize("control", [QUICK[1], Control(120, 10, 0.05)])
+@pytest.mark.parametrize("control", [QUICK[1], SLOWED])
 def test_a_stream_moves_to_a_route_of_sixteen_hops_without_a_stall(control):
     _, lines = kept_promises(moved_to_sixteen_hops(control))
     assert (stalls(lines), rates(lines, "s")[-1].path) == ([], tuple(RELAYS))
@@ -135,15 +163,21 @@ def test_a_stream_that_moves_to_sixteen_slow_hops_stalls_once_and_is_told_why():
 
 
 @pytest.mark.parametrize("relay", "aip")
-@pytest.mark.usefixtures("admitted_anyway")
-def test_a_stream_on_sixteen_hops_that_take_2_s_resumes_after_a_restart(relay):
-    simulation, _ = kept_promises(line(Control(120, 10, 0.05), Crash(20, relay), Restart(22, relay)))
+def test_a_stream_on_sixteen_hops_that_take_1700_ms_resumes_after_a_restart(relay):
+    simulation = Simulation(line(QUICK[1], Crash(20, relay), Restart(22, relay)))
+    simulation.run_until(10)
+    set_control(simulation, SLOWED)
+    assert not check(simulation.scenario, simulation.finish())
     assert simulation.grant("s").state is State.ACTIVE
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-slow-route-flapped.md")
-@pytest.mark.usefixtures("admitted_anyway")
-def test_a_stream_runs_on_along_sixteen_lossy_hops_that_take_2300_ms():
+@pytest.mark.parametrize("hop_ms", [105, 110, 120, 140])
+def test_a_stream_does_not_keep_stalling_on_sixteen_lossy_hops_that_slow_down_to_about_the_limit(hop_ms):
     for seed in range(6):
-        assert not stalls(Simulation(line(Control(140, 10, 0.05), duration_s=70, seed=seed)).finish())
+        simulation = Simulation(line(QUICK[1], duration_s=80, seed=seed))
+        simulation.run_until(10)
+        set_control(simulation, Control(hop_ms, 10, 0.05))
+        measured = [each.state for each in rates(simulation.finish(), "s") if each.t > 20]
+        assert State.ACTIVE not in dropwhile(lambda state: state is State.ACTIVE, measured)
+        assert simulation.grant("s").state is State.ACTIVE or simulation.grant("s").cause.dead_end is DeadEnd.TOO_FAR

@@ -1,13 +1,24 @@
 """The constants of flows, each with its unit and its reason."""
 
 from airfare.model.stream import MAX_STREAMS, PROMISED_HOPS
-from airfare.protocol.constants import BEAT_S, COPY_GAP_S, HOP_S, PROBE_S, ROUND_TRIP_S, SLOW_DOWN_S, STALL_S
+from airfare.protocol.constants import (
+    BEAT_S,
+    COPY_GAP_S,
+    HOP_S,
+    PROBE_S,
+    REACTION_S,
+    ROUND_TRIP_S,
+    SLOW_DOWN_S,
+    STALL_S,
+)
 
 MAX_FLOWS = MAX_STREAMS  # a relay with this many flows lets no start in
 FLOWS_PER_STREAM = 3  # an admitted stream may need an orphan, the flow that has resumed, and one that it moves to
 LONGEST_DROP_S = STALL_S - 0.2  # a relay thins an active stream to nothing for at most this long
 SLOWEST_ROUTE_S = PROMISED_HOPS * HOP_S  # one way. News of a fade or a break cannot cross a slower route in time
 DELAY_ERROR_S = 3 * COPY_GAP_S  # lost copies of polls can make a route seem this much slower than it is
+HOPELESS_ROUTE_S = REACTION_S - SLOW_DOWN_S  # on a slower route, even a guard's own preemption reaches the sender late
+RECOVERED_ROUTE_S = (SLOWEST_ROUTE_S + HOPELESS_ROUTE_S) / 2  # a stream that has stalled for that resumes under this
 
 # Breaks
 UNHEARD_BREAK_S = 2 * HOP_S + SLOW_DOWN_S  # senders have this much longer to stop after a relay's quick restart
@@ -17,7 +28,6 @@ BREAK_STANDS_S = 3.0  # the least such wait if a neighbour is silent, since it m
 # Pulses
 LEASE_S = STALL_S - 0.02  # a home trusts a route for this long after a pulse set out on it
 LEAST_LEASE_S = PROBE_S  # a shorter one would end before the next pulse had reached the sender
-SLOWEST_LEASED_S = LEASE_S - LEAST_LEASE_S - DELAY_ERROR_S  # one way. A slower route's pulses are too old to be of use
 CLOCK_DRIFT = 0.001  # the most by which two relays' clocks differ in rate
 SPARE_STANDS_S = (STALL_S - LEASE_S) / CLOCK_DRIFT  # so long, a hop's slowing cannot pass for drift and put off a stall
 EARLY_BEAT_S = BEAT_S - 0.1  # this long after a heartbeat, the next goes as soon as a pulse comes to be passed on

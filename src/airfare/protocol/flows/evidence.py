@@ -9,7 +9,7 @@ from airfare.model.stream import PROMISED_HOPS
 from airfare.protocol.clock import Alarm, VitalAlarm
 from airfare.protocol.constants import BACKLOG_FIRST_S, BEAT_S, HOP_S
 from airfare.protocol.flows.constants import CLOCK_DRIFT, DRY_S, LEASE_S, LEAST_LEASE_S, SLOWEST_ROUTE_S, SPARE_STANDS_S
-from airfare.protocol.transport.constants import LEAST_SAVING_S, REMEASURE_S
+from airfare.protocol.transport.constants import LEAST_SAVING_S, REMEASURE_S, SHORT_HOP_S
 from airfare.protocol.transport.message import CLOCK_WRAP_MS, HeldPulse, Pulse
 from airfare.protocol.transport.peer import Peer
 from airfare.protocol.transport.peers import Peers
@@ -86,6 +86,7 @@ class Evidence:
         self._sent_ms = 0
         self._due_at = -math.inf  # when the pulse would have come, had it been as quick as the quickest
         self._punctual_at = -math.inf  # when a pulse last came about when it was due
+        self._undelayed_at = -math.inf  # the same, so closely that no route's delay can have changed much
         self._allowance_s = 0.0
         self._ended: Set[Lease] = frozenset()
         self._alarm = VitalAlarm(peers.clock, self.review_leases)
@@ -170,7 +171,7 @@ class Evidence:
         """Polls the next hop if its pulses come late, and now and then if leases may depend on its being quick."""
         now, peer = self.peers.clock.now, self.peer
         is_first = now > self.heard_at + LEASE_S
-        has_slowed = self.heard_at > self._punctual_at + DRY_S
+        has_slowed = self.heard_at > min(self._punctual_at + DRY_S, self._undelayed_at + LEASE_S)
         has_quickened = now < self._due_at + self._passed_s(pulse.sent_ms) - LEAST_SAVING_S
         stands_s = REMEASURE_S if is_first or has_slowed or has_quickened else SPARE_STANDS_S
         is_on_a_long_path = peer.hops_from_home + len(pulse.waits_cs) > PROMISED_HOPS
@@ -186,6 +187,14 @@ class Evidence:
     def _passed_s(self, sent_ms: int) -> float:
         return (sent_ms - self._sent_ms) % CLOCK_WRAP_MS / 1000 * (1 + CLOCK_DRIFT)
 
+    def _due_by_a_round_trip(self) -> float:
+        """No pulse takes over a round trip. A queue may be growing, so only an answered poll bounds that."""
+        trips = self.peer.trips
+        due_at = self.peers.clock.now - trips.delay_s
+        if trips.asked_at is None or self.peer.gap_s or self.peers.pace.is_behind:  # Starved relays measure nothing.
+            return due_at
+        return min(due_at, trips.asked_at + trips.flight_s)
+
     def _date(self, sent_ms: int) -> float:
         """Returns the time that a pulse stands for, wherever it has waited.
 
@@ -197,9 +206,11 @@ class Evidence:
         due_at = min(now, self._due_at + self._passed_s(sent_ms) + max(self._allowance_s - allowance_s, 0))
         if now > self.heard_at + LEASE_S or peer.verified_at > self.heard_at:
             due_at = now  # The neighbour's clock may have wrapped, or be another.
-        elif now > self._punctual_at + LEASE_S:  # Its clock may have lost time. No pulse takes over a round trip.
-            due_at = max(due_at, now - peer.trips.delay_s)
+        elif now > self._punctual_at + LEASE_S:  # Its clock may have lost time.
+            due_at = max(due_at, self._due_by_a_round_trip())
         if now <= due_at + HOP_S:
             self._punctual_at = now
+        if now <= due_at + max(LEAST_SAVING_S, SHORT_HOP_S - peer.trips.flight_s):
+            self._undelayed_at = now
         self.heard_at, self._sent_ms, self._due_at, self._allowance_s = now, sent_ms, due_at, allowance_s
         return due_at + allowance_s

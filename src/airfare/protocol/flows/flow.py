@@ -10,7 +10,7 @@ from operator import attrgetter
 from typing import NamedTuple
 
 from msgspec import UNSET, UnsetType
-from msgspec.structs import asdict
+from msgspec.structs import replace
 
 from airfare.model.ladder import MAX_KBPS, MAX_LAYERS
 from airfare.model.stream import MAX_HOPS, PROMISED_HOPS, Cause, DeadEnd, Why
@@ -18,7 +18,6 @@ from airfare.protocol.constants import HOP_S, MAX_LENDING_GROUPS, REACTION_S, SI
 from airfare.protocol.flows.messages import (
     FREE,
     Ask,
-    LongRoute,
     Offer,
     Open,
     Permit,
@@ -27,7 +26,6 @@ from airfare.protocol.flows.messages import (
     Wish,
     add_prices,
     add_tolls,
-    delay_of,
     milliseconds,
 )
 from airfare.protocol.flows.promise import first_promise, next_promise
@@ -187,20 +185,27 @@ class Flow:
         path = (self.relay, *further.path[:MAX_HOPS]) if further else (self.relay,)
         gaps = further.gaps[:MAX_HOPS] if further else ()
         gaps = (self.relay, *gaps) if self.crosses_a_gap else gaps
+        delay_ms = self.onward_delay_ms
         if old is None or (path, stamps, self.tail, gaps) != (old.path, old.stamps, old.tail, old.gaps):
             name = self.opened.slot, self.opened.serial
-            self.route = Route(*name, next_serial(), path, stamps, self.step_kbps, self.tail, gaps)
-            if (delay_s := self._delay_of_a_long_route()) is not None:
-                self.route = LongRoute(**asdict(self.route), delay_ms=milliseconds(delay_s))
+            self.route = Route(*name, next_serial(), path, stamps, self.step_kbps, self.tail, gaps, delay_ms)
+        elif delay_ms != old.delay_ms:  # It keeps its version, so that its reservations stand.
+            self.route = replace(old, delay_ms=delay_ms)
 
-    def _delay_of_a_long_route(self) -> float | None:
-        """Returns the delay from here on, if the path has more hops than promised, or a slower one."""
-        if not ((further := self.further_route) and self.target):
-            return None
-        own_s = self.target.trips.measured_delay_s
-        if isinstance(further, LongRoute) or len(self.opened.path) + len(further.path) > PROMISED_HOPS:
-            return own_s + delay_of(further)
-        return own_s + (len(further.path) - 1) * HOP_S if own_s > HOP_S else None
+    @property
+    def delay_to_next_hop_ms(self) -> int:
+        """From the home."""
+        hop_s = max(self.target.trips.delay_s, self.target.trips.news_s) if self.target else 0
+        return milliseconds(self.delay_s + hop_s)
+
+    @property
+    def onward_delay_ms(self) -> int:
+        """From here to the last relay, or 0 if the whole path is sure to be as quick as promised."""
+        if not (self.further_route and self.target):
+            return 0
+        further, hop_s = self.further_route, self.target.trips.news_s
+        distance = self.opened.distance + max(hop_s / HOP_S, 1) + len(further.path) - 1
+        return milliseconds(further.delay_ms / 1000 + hop_s) if further.delay_ms or distance > PROMISED_HOPS else 0
 
     def zones_with_no_contact_so_far(self) -> list[int]:
         """Returns those of our zones whose contacts are further on, or all of them if the route is not whole."""

@@ -5,21 +5,22 @@ The name is that of RSVP-TE. A head-end lasts until its session closes it.
 
 import math
 
-from airfare.model.stream import PROMISED_HOPS, QUIET_S, Cause, DeadEnd, Why
+from airfare.model.stream import QUIET_S, Cause, DeadEnd, Why
 from airfare.protocol.allocation.policy import Policy
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import ORPHAN_S, SLOW_DOWN_S
+from airfare.protocol.constants import HOP_S, ORPHAN_S, SLOW_DOWN_S
 from airfare.protocol.flows.constants import (
     BREAK_CLEARS_S,
     BREAK_STANDS_S,
     DELAY_ERROR_S,
+    HOPELESS_ROUTE_S,
     MAX_FLOWS,
-    SLOWEST_LEASED_S,
+    RECOVERED_ROUTE_S,
     SLOWEST_ROUTE_S,
 )
 from airfare.protocol.flows.evidence import Lease
 from airfare.protocol.flows.flow import Block
-from airfare.protocol.flows.messages import FREE, Ask, Offer, Open, Route, Wish, delay_of
+from airfare.protocol.flows.messages import FREE, Ask, Offer, Open, Route, Wish
 from airfare.protocol.flows.promise import Source, steer
 from airfare.protocol.flows.transit import Transit
 from airfare.protocol.transport.feed import Urgency
@@ -57,7 +58,10 @@ class HeadEnd:
         self._route: tuple[str, ...] = ()  # as last reported
         self._lease: Lease | None = None  # on that route
         self._is_closed = False
+        self._is_start = standing is Standing.APPLYING
+        self._is_hopeless = False  # whether its route is too slow even for a base layer
         self.opened_at = self._now
+        self._found_at = self._now  # when its route was first reported
         self.blocked_at = self._now  # when the latest offer's obstacle was first reported
         self.moved_at = math.inf  # the earliest time at which the routing daemon may have left the path
         self.refusal: Cause | None = None  # the cause of the latest refusal, even if it has been withdrawn since
@@ -140,11 +144,12 @@ class HeadEnd:
             self.gaps = self._flow.route.gaps if self._flow.route else ()
         self.block = Block(offer.obstacle, offer.cause) if offer else Block()
         if self._has_only_lost_its_lease:
-            is_start = self._flow.wish.standing is Standing.APPLYING  # Only a reported break may refuse a start.
-            self.block = Block(Obstacle.BROKEN, self.too_slow or Cause(Why.BUSY if is_start else Why.UNREACHABLE))
+            why = Why.BUSY if self._is_start else Why.UNREACHABLE  # Only a reported break may refuse a start.
+            self.block = Block(Obstacle.BROKEN, self.too_slow or Cause(why))
         if offer and offer.price != self._price:
             self._price = offer.price
             self._choice = self._policy.choose(self._flow.terms, from_log_scale(offer.price), self._choice)
+        top = min(top, 1) if self.too_slow else top
         self._want, self._top = min(self._choice, top), top
         limit = 0 if offer is None or self.block.obstacle.stops_stream else min(offer.limit, self._want)
         reserved = offer.reserved if offer and not (offer.moved and not self.confirmed) else 0
@@ -156,6 +161,7 @@ class HeadEnd:
         self, standing: Standing, sending: bool = False, explain: bool = False, is_sated: bool = False
     ) -> None:
         """Tells the path what `confirm` has decided."""
+        self._is_start = standing is Standing.APPLYING
         version = self.offer.version if self.offer else 0
         wish = Wish(standing, self._want, self._source.promise, sending, explain, self._top, is_sated)
         obstacle = Obstacle.BROKEN if self._has_only_lost_its_lease else Obstacle.NONE
@@ -182,23 +188,27 @@ class HeadEnd:
     @property
     def _is_turned_down(self) -> bool:
         """Whether a zone has no room for our start after all. It sends nothing yet, so its layers go at once."""
-        is_pending = self._flow.wish.standing is Standing.APPLYING and self._flow.terms.may_be_turned_down
+        is_pending = self._is_start and self._flow.terms.may_be_turned_down
         return is_pending and Obstacle.NONE < self.block.obstacle < Obstacle.BROKEN
 
     @property
     def _has_only_lost_its_lease(self) -> bool:
-        """Whether the route's lease has ended, although no hop has reported a break."""
+        """Whether the route's lease has ended or is of no use, although no hop has reported a break."""
         is_reported = self.offer is not None and self.offer.obstacle is Obstacle.BROKEN
-        return self._lease is not None and self._lease.has_ended and not is_reported
+        return self._lease is not None and (self._lease.has_ended or self._is_hopeless) and not is_reported
 
-    def _is_too_slow(self, route: Route) -> bool:
-        """Whether a route that has just been found is so long that news cannot cross it in time.
+    def _judge_delay(self, route: Route) -> None:
+        """No cut could cross a slow route in time. So it takes no start, and gives admitted streams only their base.
 
-        Its hops' measurements may be old, and our own round trip may have met a loss or a pause. So both must say so.
+        If not even a preemption could, they stall until the route is much quicker.
         """
-        one_way_s = min(delay_of(route), (self._now - self.opened_at) / 2)
-        is_long = len(route.path) - 1 > PROMISED_HOPS
-        return one_way_s > (SLOWEST_ROUTE_S + DELAY_ERROR_S if is_long else SLOWEST_LEASED_S)
+        delay_s = route.delay_ms / 1000
+        if self._is_start:  # An idle hop's measurement may be old, and a refusal is final.
+            trip_s = self._found_at - self.opened_at
+            delay_s = min(delay_s, max(trip_s / 2, trip_s - (len(route.path) - 1) * HOP_S))
+        is_slow = delay_s > SLOWEST_ROUTE_S + DELAY_ERROR_S
+        self.too_slow = Cause(Why.UNREACHABLE, route.path[-1], dead_end=DeadEnd.TOO_FAR) if is_slow else None
+        self._is_hopeless = delay_s > (RECOVERED_ROUTE_S if self._is_hopeless else HOPELESS_ROUTE_S)
 
     def _release_lease(self) -> None:
         if self._lease:
@@ -215,13 +225,13 @@ class HeadEnd:
                 if report.moved:
                     self.moved_at = min(self.moved_at, self._now - self._oldest_news_s)
                 self.offer = report
-            case Route() if report.path != self._route and not self._is_closed:
-                self._release_lease()
-                self._route = report.path
-                if self._is_too_slow(report):
-                    self.too_slow = Cause(Why.UNREACHABLE, report.path[-1], dead_end=DeadEnd.TOO_FAR)
-                if onward := report.path[1:]:
-                    self._lease = self._transit.pulses.hold_lease(onward, self, self._wake)
+            case Route() if not self._is_closed:
+                if report.path != self._route:
+                    self._release_lease()
+                    self._route, self._found_at = report.path, self._now
+                    if onward := report.path[1:]:
+                        self._lease = self._transit.pulses.hold_lease(onward, self, self._wake)
+                self._judge_delay(report)
         if urgency >= Urgency.URGENT:
             self._wake.hurry()
         else:

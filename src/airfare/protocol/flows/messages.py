@@ -7,7 +7,7 @@ from msgspec import Meta
 
 from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import MAX_HOPS, Cause, Name
-from airfare.protocol.constants import MAX_LENDING_GROUPS
+from airfare.protocol.constants import HOP_S, MAX_LENDING_GROUPS
 from airfare.protocol.encoding import Count, Key, Serial, Value
 from airfare.protocol.wire import GroupAir, Obstacle, Standing, Terms, from_log_scale, to_log_scale
 from airfare.protocol.wire.values import Layers, LogScaled, Path, check_size
@@ -20,6 +20,14 @@ Milliseconds: TypeAlias = Annotated[int, Meta(ge=0, lt=2**16)]
 Stamps: TypeAlias = Annotated[tuple[Count, ...], Meta(max_length=MAX_HOPS + 1)]
 Groups: TypeAlias = Annotated[tuple[GroupAir, ...], Meta(max_length=MAX_LENDING_GROUPS)]
 Tolls: TypeAlias = Annotated[tuple[Annotated[float, Meta(ge=0)], ...], Meta(max_length=MAX_LAYERS)]
+
+
+HOP_MS = round(1000 * HOP_S)
+
+
+def distance_of(hops: int, delay_ms: int) -> int:
+    """Returns the hops from a home, or as many hops of the promised delay as would take as long."""
+    return max(hops, (delay_ms + HOP_MS - 1) // HOP_MS)
 
 
 def milliseconds(seconds: float) -> int:
@@ -63,6 +71,10 @@ class Open(Value, frozen=True, omit_defaults=True, tag=OPEN):
     def key(self) -> Key:
         return OPEN, 0, self.slot
 
+    @property
+    def distance(self) -> int:
+        return distance_of(len(self.path), self.delay_ms)
+
 
 class Wish(Value, frozen=True):
     """What a stream's home tells every hop on its path."""
@@ -105,20 +117,11 @@ class Route(Value, frozen=True, omit_defaults=True, tag=ROUTE):
     step_kbps: Count  # the least that a hop's `Leeway` has allowed, or `MAX_KBPS` if no hop has fences
     tail: Name | None = None  # by which it goes on from the last relay
     gaps: Path = ()  # the relays whose links cross routers that run no relay
+    delay_ms: Milliseconds = 0  # the time that news takes from the last relay to here, if the path may be too slow
 
     @property
     def key(self) -> Key:
         return ROUTE, 0, self.slot
-
-
-class LongRoute(Route, frozen=True, tag=45):
-    """The route of a path of more than `PROMISED_HOPS`, or one with a hop that takes over `HOP_S`."""
-
-    delay_ms: Milliseconds = 0  # from here to the last relay, as far as its hops have been measured
-
-
-def delay_of(route: Route) -> float:
-    return route.delay_ms / 1000 if isinstance(route, LongRoute) else 0
 
 
 class Offer(Value, frozen=True, omit_defaults=True, tag=OFFER):
@@ -175,4 +178,4 @@ class Permit(Value, frozen=True, omit_defaults=True, tag=PERMIT):
         return PERMIT, 0, self.slot
 
 
-FlowEntry: TypeAlias = Open | Ask | Route | LongRoute | Offer
+FlowEntry: TypeAlias = Open | Ask | Route | Offer

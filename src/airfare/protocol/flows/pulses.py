@@ -9,6 +9,10 @@ A next hop whose evidence is old is named as a *laggard* and left out of those f
 of its own routes. Its name is a digest of the way to it, because another way to the same relay may be whole. Long
 routes count on the time that their further hops save, so beside them it has a name for each length of route.
 
+A pulse shows only that the way upstream works. A failure of the other way is reported after a timeout, which is too
+late on a slow hop. So a relay that misses a heartbeat there names itself as a laggard, and the leases through it then
+count from the last datagram that it has heard.
+
 The cost is one heartbeat for each busy link, however many routes and streams cross it.
 """
 
@@ -26,7 +30,7 @@ from airfare.protocol.flows import constants as c
 from airfare.protocol.flows.constants import LEASE_S
 from airfare.protocol.flows.evidence import Evidence, Lease, Relays, promised_saving_s
 from airfare.protocol.transport.feed import Urgency
-from airfare.protocol.transport.message import CLOCK_WRAP_MS, MAX_LAGGARDS, MAX_WAIT_CS, HeldPulse, Pulse
+from airfare.protocol.transport.message import CLOCK_WRAP_MS, MAX_LAGGARDS, MAX_WAIT_CS, HeldPulse, Laggard, Pulse
 from airfare.protocol.transport.peer import Peer
 from airfare.protocol.transport.peers import Peers
 
@@ -117,8 +121,8 @@ class Pulses:
         is_lossy = now < peer.missed_us_at + c.LOSSY_S
         held_cs = _centiseconds(self._peers.pace.hold_s)
         if (reader := self._readers.get(peer)) is None:
-            lease_s = LEASE_S - peer.hops_from_home * HOP_S - _slowness_upstream_s(peer)
-            return _held(Pulse(sent_ms), held_cs), _urgency(lease_s, is_lossy)
+            lease_s = LEASE_S - peer.hops_from_home * HOP_S
+            return _held(Pulse(sent_ms, (), self._unheard(peer, 0)), held_cs), _urgency(lease_s, is_lossy)
         summary, read_at = self._sum_up(reader, peer), now - self._peers.backlog_s
         if summary.first_end > reader.told_end + c.LAGGING_S:
             reader.lossy_until = now + c.LOSSY_S
@@ -128,9 +132,20 @@ class Pulses:
         waits = tuple([_centiseconds(read_at - summary.whole_at.get(depth, read_at)) for depth in depths])
         latest = sorted(summary.laggards.items(), key=itemgetter(1))[-MAX_LAGGARDS:]  # Older ones are known as breaks.
         laggards = tuple([(depth + 1, digest, _centiseconds(read_at - at)) for (depth, digest), at in latest])
+        laggards = (laggards + self._unheard(peer, len(waits)))[-MAX_LAGGARDS:]
         held_cs = max([held_cs, *[_centiseconds(each.held_s) for each in reader.onward if each.peer.alive]])
         urgency = _urgency(summary.first_end - now, is_lossy or now < reader.lossy_until)
         return _held(Pulse(sent_ms, waits, laggards), held_cs), Urgency.URGENT if is_last_chance else urgency
+
+    def _unheard(self, source: Peer, most_onward_hops: int) -> tuple[Laggard, ...]:
+        """Returns this relay as a laggard, if the link from upstream may have failed since its last datagram left.
+
+        It has a name for each length of route, since this evidence has not crossed the hops further on.
+        """
+        if not source.has_missed_a_heartbeat or source.is_behind or self._peers.pace.is_behind:
+            return ()
+        age_s = self._clock.now - self._peers.backlog_s - source.heard_at + HOP_S
+        return tuple([(0, hops + 1, _centiseconds(age_s - hops * HOP_S)) for hops in range(most_onward_hops + 1)])
 
     def _must_beat_now(self, reader: _Reader, source: Peer) -> bool:
         """A heartbeat that is nearly due follows the next hop's at once, so that those along a route fall into step.
@@ -141,8 +156,7 @@ class Pulses:
             return True
         if reader.told_end - reader.told_at >= c.AMPLE_LEASE_S:
             return False
-        much_s = BEAT_S / 8 if _slowness_upstream_s(source) else BEAT_S / 2
-        return self._sum_up(reader, source).first_end >= reader.told_end + much_s
+        return self._sum_up(reader, source).first_end >= reader.told_end + BEAT_S / 2
 
     def _sum_up(self, reader: _Reader, source: Peer) -> _Summary:
         now, summary = self._clock.now, _Summary({}, {})
@@ -168,7 +182,9 @@ class Pulses:
             for each, at in laggards.items():
                 summary.laggards[each] = min(summary.laggards.get(each, at), at)
                 ends.append(evidence.lease_end(at, deepest + 1, max(depths.values())))
-        summary.first_end = min([end for end in ends if end > now], default=math.inf) - _slowness_upstream_s(source)
+        summary.first_end = min([end for end in ends if end > now], default=math.inf)
+        if source.is_slow:  # We guess that the hops upstream are too, which only makes pulses hurry.
+            summary.first_end -= source.hops_from_home * (source.timing.hop_s - HOP_S)
         return summary
 
     def _is_silent(self, evidence: Evidence) -> bool:
@@ -179,11 +195,6 @@ class Pulses:
         if name not in self._evidence:
             self._evidence[name] = Evidence(self._peers, self._peers.by_name[name])
         return self._evidence[name]
-
-
-def _slowness_upstream_s(source: Peer) -> float:
-    """Guesses that the hops from here to the home are all as slow as the first. That only makes pulses hurry."""
-    return source.hops_from_home * (source.timing.hop_s - HOP_S)
 
 
 def _held(pulse: Pulse, held_cs: int) -> Pulse:

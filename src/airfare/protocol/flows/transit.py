@@ -25,7 +25,7 @@ from airfare.protocol.constants import SEAT_S
 from airfare.protocol.flows.constants import FLOWS_PER_STREAM, LONGEST_DROP_S, MAX_FLOWS, UNHEARD_BREAK_S
 from airfare.protocol.flows.flow import Flow
 from airfare.protocol.flows.leeway import Leeway
-from airfare.protocol.flows.messages import ASK, OFFER, OPEN, ROUTE, Ask, Offer, Open, Route, Wish, milliseconds
+from airfare.protocol.flows.messages import ASK, OFFER, OPEN, ROUTE, Ask, Offer, Open, Route, Wish, distance_of
 from airfare.protocol.flows.pulses import Pulses
 from airfare.protocol.flows.routing import next_hop_of
 from airfare.protocol.flows.stamps import stamps_so_far
@@ -33,7 +33,7 @@ from airfare.protocol.flows.tally import Tally
 from airfare.protocol.flows.urgency import ask_urgency, offer_urgency
 from airfare.protocol.ports import Crossing, NextHop, Output, Thin
 from airfare.protocol.transport.feed import Change, Urgency
-from airfare.protocol.transport.message import Topic
+from airfare.protocol.transport.message import Pulse, Topic
 from airfare.protocol.transport.peer import Peer
 from airfare.protocol.transport.peers import Peers
 from airfare.protocol.transport.slots import Slots
@@ -75,6 +75,7 @@ class Wiring:
     upstream: Upstream | None  # None for an orphan
     slot: int = 0  # with `serial`, its name at the next hop
     serial: int = 0
+    distance: int = 0  # as the next hop has been told
     route_is_stale: bool = True
     offer: Offer | None = None
     ask: Ask | None = None
@@ -110,6 +111,7 @@ class Transit:
         self._slots: defaultdict[Peer, Slots] = defaultdict(Slots)
         self._hops: defaultdict[Peer, Counter[int]] = defaultdict(Counter)
         self._leeways: defaultdict[int, Leeway] = defaultdict(Leeway)  # by channel
+        self._told_delays: dict[Peer, float] = {}  # of each next hop, as our routes have it
         self._orphans: dict[tuple[str, str], list[Flow]] = {}  # by stream
 
     def __len__(self) -> int:
@@ -139,7 +141,7 @@ class Transit:
             self._slots[peer].give_back(wiring.slot)
             for kind in () if peer.is_tail else (OPEN, ASK):
                 peer.lane(Topic.FLOWS).feed.drop((kind, 0, wiring.slot), Urgency.SOON)
-            self._count_on_link(peer, len(flow.opened.path) + 1, -1)
+            self._count_on_link(peer, wiring.distance, -1)
         self.tally.on_closed(flow)
         self.listener.on_closed(flow)
 
@@ -149,7 +151,7 @@ class Transit:
         self.update(flow)
 
     def on_restamped(self, flows: Iterable[Flow]) -> None:
-        """Takes in that the stamps or the owners of these flows have changed."""
+        """Takes in that the stamps, the owners or the delays of these flows have changed."""
         flows = list(flows)
         for flow in flows:
             self._flows[flow].route_is_stale = True
@@ -235,6 +237,18 @@ class Transit:
         self._offers.add((peer, slot) for (kind, _, slot), _ in changes if kind in (OFFER, ROUTE) and slot in flows)
         self._asks.add((peer, slot) for (kind, _, slot), _ in changes if kind in (OPEN, ASK))
 
+    def on_pulse(self, peer: Peer, pulse: Pulse) -> None:
+        """Pulses that come late or early have the hop measured again. Its routes' homes must hear of a new delay."""
+        self.pulses.on_pulse(peer, pulse)
+        if self._told_delays.get(peer) != peer.trips.news_s:
+            self._told_delays[peer] = peer.trips.news_s
+            self.on_restamped([flow for flow in self._to[peer].values() if self._has_another_delay(flow)])
+
+    def _has_another_delay(self, flow: Flow) -> bool:
+        is_route_stale = flow.route is not None and flow.route.delay_ms != flow.onward_delay_ms
+        distance = distance_of(len(flow.opened.path) + 1, flow.delay_to_next_hop_ms)
+        return is_route_stale or distance != self._flows[flow].distance
+
     def on_reachability_changed(self, peer: Peer) -> None:
         """Handles a neighbour, or the link to it, coming up or going down."""
         self._to_update.add([*self._to.get(peer, {}).values(), *self._from.get(peer, {}).values()])
@@ -272,8 +286,10 @@ class Transit:
         if (flow := flows.get(slot)) is None:
             if ask.version <= MAX_FIRST_VERSION and opened.path and self.listener.has_room_for(opened.channel):
                 flows[slot] = self.open(opened, ask, lane.feed.put, peer)
-                self._count_on_link(peer, len(opened.path), 1)
+                self._count_on_link(peer, opened.distance, 1)
         elif opened != flow.opened and _identity(opened) == _identity(flow.opened):
+            if opened.delay_ms != flow.opened.delay_ms:
+                self._move_on_link(peer, flow.opened.distance, opened.distance)
             flow.opened, self._flows[flow].route_is_stale = opened, True
             self.listener.on_reopened(flow)
             self.ask(flow, ask)
@@ -293,7 +309,7 @@ class Transit:
         for kind in OFFER, ROUTE:
             peer.lane(Topic.FLOWS).feed.drop((kind, 0, slot), Urgency.LAZY)
         flow = self._from[peer].pop(slot)
-        self._count_on_link(peer, len(flow.opened.path), -1)
+        self._count_on_link(peer, flow.opened.distance, -1)
         return flow
 
     def _read_downstream(self, peer: Peer, slot: int) -> None:
@@ -312,12 +328,16 @@ class Transit:
                 flow.step_kbps = min(flow.step_kbps, route.step_kbps)
             self.update(flow, interrupted=has_vanished)
 
-    def _count_on_link(self, peer: Peer, hop: int, change: int) -> None:
-        """Sets the heartbeats of a link, which is this hop on the path of one more flow, or of one fewer."""
+    def _move_on_link(self, peer: Peer, old_distance: int, distance: int) -> None:
+        self._count_on_link(peer, distance, 1)
+        self._count_on_link(peer, old_distance, -1)
+
+    def _count_on_link(self, peer: Peer, distance: int, change: int) -> None:
+        """Sets the heartbeats of a link, which one more flow crosses at this distance from its home, or one fewer."""
         hops = self._hops[peer]
-        hops[hop] += change
-        if not hops[hop]:
-            del hops[hop]
+        hops[distance] += change
+        if not hops[distance]:
+            del hops[distance]
         peer.set_streams(bool(self._to.get(peer)), bool(self._from.get(peer)), max(hops, default=0))
 
     # Orphans
@@ -404,7 +424,8 @@ class Transit:
         flow.is_last_relay, flow.crosses_a_gap = peer.is_tail, peer.link.is_gap
         wiring.slot, wiring.serial = self._slots[peer].take(), self.next_serial()
         self._to[peer][wiring.slot] = flow
-        self._count_on_link(peer, len(flow.opened.path) + 1, 1)
+        wiring.distance = len(flow.opened.path) + 1
+        self._count_on_link(peer, wiring.distance, 1)
 
     def _has_evidence_of_a_break(self, flow: Flow) -> bool:
         """The radio's word counts, and the routing daemon's. A silence counts unless the relay may well live."""
@@ -432,12 +453,15 @@ class Transit:
         wiring.route_is_stale = False
         if (peer := flow.target) and not peer.is_tail:
             opened = flow.opened
-            path, delay_ms = (*opened.path, self.peers.name), milliseconds(flow.delay_s + peer.trips.delay_s)
+            path, delay_ms = (*opened.path, self.peers.name), flow.delay_to_next_hop_ms
             stamps = stamps_so_far(opened.stamps, flow.stamps)
             onward = Open(wiring.slot, wiring.serial, flow.terms, path, delay_ms, flow.channel, flow.owner, stamps)
             feed = peer.lane(Topic.FLOWS).feed
             sent = feed.entries.get(onward.key)
-            if not sent or (sent.owner, sent.stamps) != (flow.owner, stamps):
+            was, wiring.distance = wiring.distance, onward.distance
+            if was != wiring.distance:
+                self._move_on_link(peer, was, wiring.distance)
+            if not sent or (sent.owner, sent.stamps, was) != (flow.owner, stamps, wiring.distance):
                 feed.put(onward, Urgency.PROMPT)
         old = flow.route
         flow.find_route(self.next_serial)
