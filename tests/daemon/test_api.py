@@ -160,6 +160,25 @@ def test_a_layered_start_that_a_proxy_brings_from_another_machine_needs_a_source
     assert status == 400 or home.call("DELETE", path)[0] == 200
 
 
+@pytest.mark.parametrize(
+    ("query", "headers", "status"),
+    [
+        ("", {"Authorization": "Bearer any"}, 400),
+        ("?source=10.0.0.7", {"Authorization": "Bearer any"}, 200),
+        ("?from=127.0.0.1", {"Authorization": "Bearer any"}, 200),
+        ("?from=2001:db8::7,127.0.0.1", {}, 200),
+        ("?from=192.0.2.7", {}, 400),
+        ("?from=localhost", {}, 400),
+        ("?from=", {}, 400),
+    ],
+)
+def test_a_layered_start_that_may_have_come_through_a_proxy_must_name_its_sender(home, query, headers, status):
+    path, body = f"/v1/streams/unnamed{len(query)}", {"to": "c", "ladder": [[500, 50]], "port": 5004}
+    answer = home.call("PUT", path + query, body, headers)
+    assert answer[0] == status
+    assert "?source=" in answer[1]["error"] if status == 400 else home.call("DELETE", path)[0] == 200
+
+
 def test_a_source_that_is_written_as_ipv6_is_the_ipv4_address_of_its_packets(home):
     assert home.start_stream("mapped?source=::ffff:10.0.0.1", port=5004)[0] == 200
     assert home.call("GET", "/v1/streams/mapped")[1]["stream"]["source"] == "10.0.0.1"

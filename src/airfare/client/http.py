@@ -16,6 +16,7 @@ import aiohttp
 import msgspec
 from yarl import URL
 
+from airfare.client.addresses import own_addresses
 from airfare.client.caps import CapOrder
 from airfare.client.doubts import Doubts
 from airfare.client.errors import (
@@ -110,11 +111,10 @@ class Client:
         body["new_name"] = new_name
         path, sent_at = _stream_path(body.pop("name")), monotonic()
 
-        def attempt(number: str) -> Awaitable[Reply]:
-            query = _query(
-                waited_s=int(monotonic() - sent_at), asker=asker, source=stream.source or None, number=number
-            )
-            return self._try("PUT", path + query, Reply, body)
+        async def attempt(number: str) -> Reply:
+            sender = await self._sender_of(stream)
+            query = _query(waited_s=int(monotonic() - sent_at), asker=asker, **sender, number=number)
+            return await self._try("PUT", path + query, Reply, body)
 
         return await self._retry(self._taking_turns_once_busy(self._numbered(attempt)))
 
@@ -190,6 +190,14 @@ class Client:
 
     async def why_household(self, address_or_name: str) -> HouseholdAnswer:
         return await self._ask("GET", "/v1/households/why" + _query(search=address_or_name), HouseholdAnswer)
+
+    async def _sender_of(self, stream: Stream) -> dict[str, str]:
+        """The parameter by which the home knows a layered stream's packets."""
+        if stream.source or not stream.port:
+            return {"source": stream.source} if stream.source else {}
+        if (own := await own_addresses(self._at("").host or "", stream.to)) is None:
+            raise Unreachable(f"no answer from {self.url}: its name or its route is unknown")
+        return {"from": own}
 
     def _receipt(self, name: str) -> str | None:
         return self.followers[name].receipt if name in self.followers else None

@@ -124,15 +124,6 @@ def caller_of(request: web.Request) -> str:
     return str(address)
 
 
-def is_for_another_machine(request: web.Request) -> bool:
-    """Whether a proxy says that the request began on a machine other than its own."""
-    named = request.headers.get("X-Forwarded-For") or request.headers.get("X-Real-IP", "")
-    with suppress(ValueError):
-        address = ip_address(named.partition(",")[0].strip().removeprefix("::ffff:"))
-        return not address.is_loopback and str(address) != caller_of(request)
-    return False
-
-
 def waited_s_of(request: web.Request) -> float:
     try:
         waited_s: float = _convert(request.query.get("waited_s", 0), "waited_s")

@@ -8,7 +8,6 @@ import pytest
 
 from airfare.gate.household import HouseholdUsage
 from airfare.gate.settings import GateSettings
-from airfare.model.stream import Grant, State, Stream
 from airfare.protocol.constants import MAX_LENDING_GROUPS
 from airfare.radio.capacity.estimator import LENT_CUTS
 from airfare.radio.capacity.health import Strain
@@ -18,13 +17,11 @@ from airfare.radio.linux.datapath.htb import ByteFifo
 from airfare.radio.linux.datapath.tracked import Tracked
 from airfare.radio.linux.loans import LoanSchedule
 from airfare.radio.linux.shaping.classes import OPEN, PLANS, STREAMS, Classes, Shaper, class_id
-from airfare.radio.linux.shaping.entrances import THIS_MACHINE
 from airfare.radio.linux.shaping.lending import Lender, Loans, Use
-from airfare.radio.linux.shaping.limits import Limits
 from airfare.radio.linux.shaping.throttle import Throttle
 from tests.gate.test_firewall import send_ten
 from tests.radio.linux.roofs import at_the_top, udp_socket
-from tests.radio.linux.test_enforcer import LADDER, PORT, V4, applied, bench, matched
+from tests.radio.linux.test_enforcer import PORT, V4, applied, bench, matched
 from tests.radio.linux.test_lending import FIRST, HUNGRY, LAST, borrower, ceilings
 
 __all__ = ["bench"]
@@ -90,25 +87,6 @@ def test_other_traffic_gives_up_no_more_than_a_borrower_when_the_air_queues():
     throttle.note(Pressure.CONGESTED, 20_000)
     throttle.step(0, 10_000)
     assert throttle.kbps >= LENT_CUTS[Strain.CONGESTED] * 10_000
-
-
-def granted_flows(to, asked_from, mac):
-    limits = Limits()
-    limits.grant(
-        Stream("news", to, LADDER, 0, port=PORT, asked_from=asked_from), Grant("news", (1, 1), State.ACTIVE, 500)
-    )
-    limits.note_entrances({asked_from: "lan"}, {asked_from: mac})
-    return [flow for flow, rule in limits.plan().rules.items() if rule.number]
-
-
-@open_bug("neither its address nor its MAC address is known")
-def test_an_ipv6_sender_behind_a_router_has_its_grant_to_itself():
-    assert all(flow.source or flow.mac for flow in granted_flows("fd00::2", "fd64::2", b""))
-
-
-@open_bug("such a proxy looks like the sender")
-def test_a_start_through_a_proxy_that_names_no_client_is_not_tied_to_the_proxys_packets():
-    assert all(flow.entrance != THIS_MACHINE for flow in granted_flows(V4, "127.0.0.1", b""))
 
 
 @pytest.mark.realtime

@@ -3,14 +3,16 @@
 import asyncio
 import contextlib
 import signal
+import socket
 import time
 
 import pytest
 from msgspec.structs import replace
 
-from airfare.client import Client
+from airfare.client import Client, Rejected
 from airfare.model.marks import MARKS
 from airfare.radio.linux.enforcer import CHECK_S
+from airfare_lab.packets.rooftop import attach
 from tests.radio.linux.roofs import PATIENCE_S, PORT, Marks, at_the_top, start, stream, wait
 from tests.radio.linux.traffic import until
 
@@ -64,6 +66,79 @@ def test_a_camera_that_repeats_its_start_from_a_new_address_has_its_grant_even_a
         move(camera, "10.64.1.4")
         with marks(camera, b) as stranger:
             assert set(await stranger.arriving(BASE, 10)) == {0}
+
+    with camera.entered():
+        asyncio.run(story())
+
+
+def open_to_the_lan(roofs):
+    """Starts a, whose API any machine with the token may use, and b."""
+    roofs.wire("a", "b"), roofs.route("ab")
+    a, b = roofs["a"], roofs["b"]
+    a.namespace.run("ip address add fd00::1/64 dev to-b nodad")
+    b.namespace.run("ip address add fd00::2/64 dev to-a nodad")
+    (a.folder / "token").write_text(token := "t" * 32)
+    (a.folder / "token").chmod(0o600)
+    a.configure('[api]\nhost = "0.0.0.0"\ntoken_file = "token"')
+    a.start_relay(), b.start_relay()
+    return token
+
+
+def test_an_ipv6_sender_behind_a_router_must_give_its_source_and_then_has_its_grant_to_itself(roofs):
+    router, _ = roofs.household("a", "10.64.1.0/24")
+    attach(router, camera := roofs.namespace(), "lan", "10.64.2.0/24")
+    a, token = roofs["a"].namespace, open_to_the_lan(roofs)
+    for each in a, router:
+        each.set("ipv4/ip_forward", 1), each.set("ipv6/conf/all/forwarding", 1)
+    for machine, address, device in (a, "1::1", "lan1"), (router, "1::2", "eth0"), (router, "2::1", "lan"):
+        machine.run(f"ip address add fd64:{address}/64 dev {device} nodad")
+    a.run("ip route add 10.64.2.0/24 via 10.64.1.2", "ip route add fd64:2::/64 via fd64:1::2")
+    router.run("ip route add default via fd64:1::1")
+    camera.run("ip address add fd64:2::2/64 dev eth0 nodad", "ip route add default via fd64:2::1")
+
+    async def story():
+        async with Client("http://10.64.1.1:7400", token=token, patience_s=PATIENCE_S) as client:
+            with pytest.raises(Rejected, match=r"behind a router.*\?source="):
+                await client.start(stream("news", "fd00::2"))
+            await start(client, replace(stream("news", "fd00::2"), source="fd64:2::2"))
+        sent = Marks(roofs.stack, camera, roofs["b"].namespace, "fd00::2", PORT)
+        await sent.comes_to_keep(BASE)
+        camera.run("ip address add fd64:2::3/64 dev eth0 nodad", "ip address del fd64:2::2/64 dev eth0")
+        assert set(await sent.arriving(BASE, 10)) == {0}
+
+    with camera.entered():
+        asyncio.run(story())
+
+
+@pytest.mark.parametrize("is_a_tunnel", [False, True], ids=["a proxy at the home", "a tunnel from the camera"])
+def test_a_start_through_a_proxy_that_names_no_client_must_give_its_source(roofs, is_a_tunnel):
+    camera, address = roofs.household("a", "10.64.1.0/24")
+    token = open_to_the_lan(roofs)
+
+    async def copy(reader, writer):
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            while data := await reader.read(65536):
+                writer.write(data)
+
+    async def forward(reader, writer):
+        with roofs["a"].namespace.entered():
+            onward = socket.create_connection(("127.0.0.1", 7400))
+        from_home, to_home = await asyncio.open_connection(sock=onward)
+        await asyncio.gather(copy(reader, to_home), copy(from_home, writer))
+
+    async def story():
+        with (camera if is_a_tunnel else roofs["a"].namespace).entered():
+            listener = socket.create_server(("", 7443))
+        url = "http://127.0.0.1:7443" if is_a_tunnel else "http://10.64.1.1:7443"
+        async with (
+            await asyncio.start_server(forward, sock=listener),
+            Client(url, token=token, patience_s=PATIENCE_S) as client,
+        ):
+            with pytest.raises(Rejected, match=r"through a proxy.*\?source="):
+                await client.start(stream("news", roofs["b"].v4))
+            await start(client, replace(stream("news", roofs["b"].v4), source=address))
+        with marks(camera, roofs["b"]) as sent:
+            await sent.comes_to_keep(BASE)
 
     with camera.entered():
         asyncio.run(story())
