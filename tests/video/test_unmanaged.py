@@ -12,7 +12,7 @@ from airfare_video.viewers.throughput import Throughput
 from tests.video.home import Home, fetch, in_a_loop, origin, until, until_told
 from tests.video.titles import auto, segment
 
-PASSABLE = DeadEnd.MULTIPATH, DeadEnd.NO_RELAY, DeadEnd.TOO_FAR
+PASSABLE = DeadEnd.MULTIPATH, DeadEnd.NO_RELAY, DeadEnd.NO_CAPACITY, DeadEnd.TOO_FAR
 
 
 def refusing(dead_end):

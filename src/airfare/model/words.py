@@ -39,6 +39,10 @@ DEAD_ENDS = {
     DeadEnd.TOO_FAR: f"is at least as far as a stream can go, which is {MAX_HOPS} hops, or 1.44 s one way",
     DeadEnd.LOOP: "routes the destination back to a relay that the stream has crossed",
     DeadEnd.LOCAL: "reaches the destination without crossing a mesh link, so there is no airtime to reserve",
+    DeadEnd.NO_CAPACITY: (
+        "does not know what its link through routers with no relay carries "
+        "(give `mbps` to that interface, or to the link in `radio.plain_links`)"
+    ),
     DeadEnd.LOOKING: "is still finding out where the route leads",
     DeadEnd.MULTIPATH: (
         "cannot tell which of several routes the packets will take (multipath, source-specific, or see `ip rule`)"

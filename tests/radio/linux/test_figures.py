@@ -118,11 +118,6 @@ def test_a_router_with_no_figure_slows_nobody_and_is_counted_whatever_was_saved(
     assert interface.unlisted_routers() == {"via hill"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one capacity bounds both starts and households")
-def test_a_router_with_no_figure_has_no_room_for_a_gigabit_of_base_layers(tmp_path):
-    assert sector(tmp_path, "farm 30").first_hop("tail", is_shaped=True).kbps < 1e6
-
-
 def test_a_stopped_relays_own_address_is_reached_through_its_router(tmp_path):
     interface, on_link = sector(tmp_path, "farm 3", "farm"), KernelRoute(1, None)
     interface.look_around(100, {})

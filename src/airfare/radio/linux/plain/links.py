@@ -128,6 +128,12 @@ class PlainLinks:
                 return target.link
         return DeadEnd.LOOKING if target.link or now < target.unsure_since + UNSURE_S else DeadEnd.NO_RELAY
 
+    def lacks_figure(self, link: str, interface: Interface | None) -> bool:
+        """A learned limit is no figure, since it comes only after an overload, and is lifted when that ends."""
+        if interface is None or link in interface.neighbours or (link in self._stated and self._stated[link].mbps):
+            return False
+        return interface.first_hop_kbps(link) is None
+
     def survey(self, now: float, idle_ways: Collection[KernelRoute]) -> dict[str, Link]:
         """Returns the gaps that are up, the tails that have been asked for lately, and any along `idle_ways`."""
         far = self._gaps.neighbours()
