@@ -74,7 +74,7 @@ def grant_words(grant: Grant) -> str:
 def path_words(grant: Grant) -> str:
     words = " > ".join(grant.path)
     ways = [f"from {a} to {b}" for a, b in pairwise(grant.path) if a in (grant.gaps or ())]
-    ways += [f"beyond {grant.path[-1]} ({grant.tail})"] if grant.tail else []
+    ways += [f"beyond {grant.path[-1]} ({way})" for way in (grant.tail, grant.beyond) if way]
     return f"{words}, with no relay and no guarantee {' or '.join(ways)}" if ways else words
 
 

@@ -4,8 +4,10 @@ import asyncio
 import time
 
 import pytest
+from msgspec import UNSET
 
 from airfare.model.stream import Result, State
+from airfare.model.words import grant_words
 from airfare.radio.discovery import HEARING_S
 from airfare.radio.frames import FrameKind
 from tests.radio.linux.roofs import at_the_top, stream
@@ -67,6 +69,31 @@ def test_a_stream_to_a_public_address_that_is_cut_off_stays_stalled_while_its_ga
             await stays_stalled(sender, 0)
             roofs.route("agc", "44.1.7.0/24")
             await until(lambda: sender.grant.state is State.ACTIVE, "it to resume")
+
+    roofs.play("a", story)
+
+
+def test_a_grant_says_so_if_it_ends_at_a_relay_that_does_not_list_its_onward_interface(roofs):
+    roofs.wire("a", "b"), roofs.start()
+    roofs["b"].namespace.join("to-c", roofs["c"].namespace, "to-b")
+    roofs.route("abc")
+    _, viewer = roofs.household("b", "10.64.7.0/24")
+    roofs.route("ab", "10.64.7.0/24")
+
+    async def story(client):
+        async with at_the_top(client, "news", roofs["c"].v4) as far, at_the_top(client, "film", viewer) as near:
+            assert (far.grant.beyond, near.grant.beyond) == (f"via {roofs['c'].v4} on to-c", UNSET)
+            assert "no guarantee beyond b (via" in grant_words(far.grant)
+
+    roofs.play("a", story)
+
+
+def test_a_grant_for_a_public_address_that_its_gateway_has_never_routed_says_that_it_leaves_by_the_uplink(roofs):
+    behind_a_gateway(roofs, "10.64.7.0/24", "dev ppp0")
+
+    async def story(client):
+        async with at_the_top(client, "news", "44.1.7.2") as sender:
+            assert (sender.grant.path, sender.grant.beyond) == (("a", "g"), "via ppp0")
 
     roofs.play("a", story)
 

@@ -14,7 +14,7 @@ from ipaddress import ip_network
 import pytest
 
 from airfare.model.stream import DeadEnd, Packets
-from airfare.protocol.ports import RouteQuery
+from airfare.protocol.ports import Handover, RouteQuery
 from airfare.radio.linux import routing
 from airfare.radio.linux.machine import read_table
 from airfare.radio.settings import InterfaceSettings
@@ -24,6 +24,7 @@ pytestmark = pytest.mark.realtime
 
 NETS = {"prev": 1, "left": 2, "right": 3, "lan": 4, "wan": 5}
 TUN_SET_INTERFACE, TUN_WITHOUT_HEADERS = 0x400454CA, 0x1001
+UPLINK, SECOND_UPLINK = Handover("via 10.0.5.2 on wan"), Handover("via 10.0.4.2 on lan")
 BOTH_WAYS = "nexthop via 10.0.2.2 nexthop via 10.0.3.2"
 
 
@@ -76,7 +77,7 @@ def test_a_rule_by_incoming_interface_routes_passing_streams_and_not_our_own(rou
     )
     assert [router.hop(to, "prev") for to in ("44.9.9.9", "fd09::9", "44.8.0.1")] == ["left", "right", DeadEnd.NO_ROUTE]
     assert router.hop("44.9.9.9", "prev", source="10.0.4.1") == "left"  # as after NAT, since that address is our own
-    assert [router.hop("44.9.9.9"), router.hop("44.9.9.9", "right")] == ["a", "a"]
+    assert [router.hop("44.9.9.9"), router.hop("44.9.9.9", "right")] == ["a", UPLINK]
 
 
 @pytest.mark.parametrize(
@@ -232,7 +233,7 @@ def test_marks_that_choose_an_uplink_drop_packets_or_divert_them_to_a_proxy_cost
     rules = "1 lookup 1", "2 lookup 2", "3 blackhole", "4 unreachable"
     router.run(*(f"ip rule add fwmark {rule}" for rule in rules))
     router.split_by("fwmark 5 to 10.9.0.0/16", "10.9.0.0/16")
-    assert [router.hop(to, "prev") for to in ("10.7.0.1", "44.1.0.1", "9.9.9.9")] == ["left", "left", "a"]
+    assert [router.hop(to, "prev") for to in ("10.7.0.1", "44.1.0.1", "9.9.9.9")] == ["left", "left", SECOND_UPLINK]
 
 
 def test_streams_follow_nexthop_objects_and_ipv6_rules_as_they_change(router):
@@ -281,7 +282,7 @@ def test_a_multipath_route_is_followed_only_if_its_next_hops_agree(router):
     router.run("ip route add fd07::/64 nexthop via fd00:2::2 nexthop via fd00:3::2")
     router.run("ip route add 10.8.0.0/16 nexthop via 10.0.2.2 nexthop via 10.0.2.3")
     router.run("ip route replace default nexthop via 10.0.4.2 nexthop via 10.0.5.2")
-    for to, hop in ("10.8.0.1", "left"), ("9.9.9.9", "a"), ("10.7.0.1", DeadEnd.MULTIPATH):
+    for to, hop in ("10.8.0.1", "left"), ("9.9.9.9", SECOND_UPLINK), ("10.7.0.1", DeadEnd.MULTIPATH):
         router.comes_to(hop, to, "prev")
     router.comes_to(DeadEnd.MULTIPATH, "10.9.0.1")
     assert router.hop("fd07::1", "prev", source="fd00:1::2") is DeadEnd.MULTIPATH

@@ -20,7 +20,7 @@ from airfare.radio.linux.shaping.classes import OPEN, PLANS, STREAMS, Classes, S
 from airfare.radio.linux.shaping.lending import Lender, Loans, Use
 from airfare.radio.linux.shaping.throttle import Throttle
 from tests.gate.test_firewall import send_ten
-from tests.radio.linux.roofs import at_the_top, udp_socket
+from tests.radio.linux.roofs import udp_socket
 from tests.radio.linux.test_enforcer import PORT, V4, applied, bench, matched
 from tests.radio.linux.test_lending import FIRST, HUNGRY, LAST, borrower, ceilings
 
@@ -29,20 +29,6 @@ __all__ = ["bench"]
 
 def open_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@pytest.mark.realtime
-@open_bug("a route by an interface that is not listed looks like a LAN's")
-def test_a_grant_says_so_if_it_ends_at_a_relay_that_does_not_list_its_onward_interface(roofs):
-    roofs.wire("a", "b"), roofs.start()
-    roofs["b"].namespace.join("to-c", roofs["c"].namespace, "to-b")
-    roofs.route("abc")
-
-    async def story(client):
-        async with at_the_top(client, "news", roofs["c"].v4) as sender:
-            assert sender.grant.tail
-
-    roofs.play("a", story)
 
 
 @open_bug("headers are taken to add 6%")

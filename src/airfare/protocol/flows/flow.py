@@ -63,6 +63,7 @@ class Flow:
         "ask",
         "awaits_next_hop",
         "awaits_visited_zones",
+        "beyond",
         "channel",
         "contact_is_further",
         "crosses_a_gap",
@@ -94,6 +95,7 @@ class Flow:
         self.next_hop = next_hop  # the relay itself, if the destination is behind it
         self.is_last_relay = next_hop == relay  # or else if it goes on by a tail
         self.dead_end: DeadEnd | UnsetType = UNSET  # why it has no next hop
+        self.beyond: str | None = None  # see `Route`. Only the last relay has it
         self.sender = sender  # the neighbour that it came from, unless this is its home
         self.target: Peer | None = None  # the neighbour or the tail that it goes on to
         self.channel = self.owner = 0  # those of the link to `target`. The owner is 0 while the relay has no steward
@@ -185,10 +187,11 @@ class Flow:
         path = (self.relay, *further.path[:MAX_HOPS]) if further else (self.relay,)
         gaps = further.gaps[:MAX_HOPS] if further else ()
         gaps = (self.relay, *gaps) if self.crosses_a_gap else gaps
-        delay_ms = self.onward_delay_ms
-        if old is None or (path, stamps, self.tail, gaps) != (old.path, old.stamps, old.tail, old.gaps):
+        delay_ms, beyond = self.onward_delay_ms, further.beyond if further else self.beyond
+        course = path, stamps, self.tail, gaps, beyond
+        if old is None or course != (old.path, old.stamps, old.tail, old.gaps, old.beyond):
             name = self.opened.slot, self.opened.serial
-            self.route = Route(*name, next_serial(), path, stamps, self.step_kbps, self.tail, gaps, delay_ms)
+            self.route = Route(*name, next_serial(), path, stamps, self.step_kbps, self.tail, gaps, delay_ms, beyond)
         elif delay_ms != old.delay_ms:  # It keeps its version, so that its reservations stand.
             self.route = replace(old, delay_ms=delay_ms)
 

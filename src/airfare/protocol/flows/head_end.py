@@ -50,6 +50,7 @@ class HeadEnd:
         self.path: tuple[str, ...] = ()  # the path on which the confirmed layers are reserved
         self.tail: str | None = None  # by which that goes on from its last relay
         self.gaps: tuple[str, ...] = ()  # see `Route`
+        self.beyond: str | None = None  # likewise
         self.block = Block()
         self._transit, self._peers, self._policy, self._wake = transit, transit.peers, policy, wake
         self._source = Source()
@@ -141,7 +142,8 @@ class HeadEnd:
         offer, now = self.offer, self._now
         if not self.confirmed:
             self.path, self.tail = self._route, self._flow.tail
-            self.gaps = self._flow.route.gaps if self._flow.route else ()
+            route = self._flow.route
+            self.gaps, self.beyond = (route.gaps, route.beyond) if route else ((), None)
         self.block = Block(offer.obstacle, offer.cause) if offer else Block()
         if self._has_only_lost_its_lease:
             why = Why.BUSY if self._is_start else Why.UNREACHABLE  # Only a reported break may refuse a start.

@@ -118,6 +118,7 @@ class Route(Value, frozen=True, omit_defaults=True, tag=ROUTE):
     tail: Name | None = None  # by which it goes on from the last relay
     gaps: Path = ()  # the relays whose links cross routers that run no relay
     delay_ms: Milliseconds = 0  # the time that news takes from the last relay to here, if the path may be too slow
+    beyond: Name | None = None  # the router outside the mesh to which the last relay hands its packets
 
     @property
     def key(self) -> Key:

@@ -118,9 +118,9 @@ class Transit:
         return len(self._flows)
 
     def open(self, opened: Open, ask: Ask, upstream: Upstream, sender: Peer | None = None) -> Flow:
-        next_hop, dead_end = next_hop_of(opened, self.peers.name, self._next_hop, self.max_hops)
+        next_hop, dead_end, beyond = next_hop_of(opened, self.peers.name, self._next_hop, self.max_hops)
         flow = Flow(self.peers.name, next_hop, opened, ask, sender)
-        flow.dead_end = dead_end
+        flow.dead_end, flow.beyond = dead_end, beyond
         self._flows[flow] = wiring = Wiring(upstream)
         self._join_link(flow, wiring)
         self.tally.on_changed(flow)
@@ -439,8 +439,8 @@ class Transit:
 
     def _has_moved(self, flow: Flow) -> bool:
         """Whether the flow now has another next hop, or another link to the same one."""
-        next_hop, dead_end = next_hop_of(flow.opened, self.peers.name, self._next_hop, self.max_hops)
-        if (next_hop, dead_end) != (flow.next_hop, flow.dead_end):
+        next_hop, dead_end, beyond = next_hop_of(flow.opened, self.peers.name, self._next_hop, self.max_hops)
+        if (next_hop, dead_end, beyond) != (flow.next_hop, flow.dead_end, flow.beyond):
             return dead_end is not DeadEnd.LOOKING or not flow.next_hop
         peer = self.peers.linked_to(flow.next_hop)
         link = flow.target, flow.channel, flow.crosses_a_gap

@@ -48,6 +48,7 @@ _SOURCE_LENGTH_AT = 2
 _TO, _FROM, _ARRIVES_BY, _INTERFACE, _GATEWAY, _MULTIPATH, _VIA = 1, 2, 3, 4, 5, 9, 18
 _MARK, _USER, _IP_PROTOCOL, _SOURCE_PORT, _DESTINATION_PORT, _NEXTHOP_ID = 16, 25, 27, 28, 29, 30
 _UNICAST, _LOCAL = 1, 2
+_BY_THE_KERNEL = 2  # a route's protocol
 _DISCARDING = 6, 7, 8  # blackhole, unreachable, prohibit
 _WHOLE_ENTRY = 0x2000  # RTM_F_FIB_MATCH
 _PATH = struct.Struct("=HBxi")  # one of a multipath route's: length, flags, interface
@@ -100,6 +101,11 @@ class TableEntry(Struct, frozen=True):
     @property
     def is_default(self) -> bool:
         return self.prefix.prefixlen <= LONGEST_DEFAULT
+
+    @property
+    def is_on_link(self) -> bool:
+        """Whether the kernel made it, for the subnet of one of our own addresses."""
+        return self.protocol == _BY_THE_KERNEL
 
     def all_ways(self, nexthops: Nexthops) -> tuple[KernelRoute, ...]:
         return self.ways or nexthops.get(self.nexthop, ())
