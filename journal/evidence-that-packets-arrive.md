@@ -81,3 +81,9 @@ One choice is not forced. A viewer that has answered pings, and then answers non
 A wait is better than a wrong `active`, and any packet from the viewer ends it.
 
 An address with no host on the last relay's LAN is `active` until its first packets are sent. Asking first would add a wait to every start, and would refuse a stream whose viewer is still asleep.
+
+## What the grant says
+
+Where nothing can be known, the grant should not suggest that it is. A stream that left by an uplink (W30), or by a mesh link that its last relay does not list (W35), had a grant like that of one which reached its viewer.
+It now has `beyond`, the router that takes its packets. Using `tail` for that was rejected, since a tail is a link with reserved airtime, and the map and the audit count it as one.
+Refusing such streams would refuse every upload, and every household that has its own router.
