@@ -204,6 +204,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A preempted stream resumes into the air of a silent rival](a-resumption-beside-a-silent-rival.md)
 - [A retried start undid a stop that only an absent disk had](a-retry-after-abandonment.md)
 - [A retry that two old disks had admitted ran for good](a-retry-ran-for-good.md)
+- [A returning neighbour saved a stream that an old image never looked for](a-returning-neighbour-saved-a-hidden-stream.md)
 - [A returning relay slows its downloads](a-returning-relay-slows-its-downloads.md)
 - [A returning sender stopped another program's stream](a-returning-sender-stopped-a-namesake.md)
 - [One asker's stop came back with a replica, and ended another asker's stream](a-returning-stop-of-another-asker.md)
@@ -254,6 +255,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A slow subscription stalled a new stream](a-slow-subscription-stalls-a-new-stream.md)
 - [A leaked socket failed a later test](a-socket-leaked-into-a-later-test.md)
 - [A spare box's abandonment stopped a stream that the home was serving](a-spare-abandoned-a-live-stream.md)
+- [A spare box's abandonment ended a followed stream after a lost disk](a-spares-abandonment-outlasted-a-lost-disk.md)
 - [A stale copy ran a start that had been refused](a-stale-copy-ran-a-refused-start.md)
 - [A stale rate on slow hops](a-stale-rate-on-slow-hops.md)
 - [A stalled stream kept its airtime for good](a-stalled-stream-kept-its-airtime.md)
@@ -543,6 +545,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [The packager took the first sound track, and not the default](the-packager-took-the-first-sound.md)
 - [The packager took the wrong track](the-packager-took-the-wrong-track.md)
 - [The picture was late after a long still](the-picture-was-late-after-a-still.md)
+- [The playbook left a new, lone gateway waiting](the-playbook-left-a-lone-gateway-waiting.md)
 - [The soak ended when a download began in an outage](the-soak-ended-when-a-download-began-in-an-outage.md)
 - [The watch page and the demo misled their viewers](the-watch-page-misled.md)
 - [Some players got the wrong language](the-wrong-language.md)
@@ -562,6 +565,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [After twelve restarts, two histories could not be compared](twelve-restarts.md)
 - [Two abandonments with one old disk undid a stop, and lost a start](two-abandonments.md)
 - [Two boxes under one name misled their common neighbour](two-boxes-and-their-air.md)
+- [A home without a quorum gave out a name that a spare box had](two-boxes-gave-out-one-name.md)
 - [Two boxes with one name](two-boxes-with-one-name.md)
 - [Relays with different cores granted 160% of the air](two-cores-shared-one-wire-format.md)
 - [A cap was undone by a history that had not known of it](two-histories-undid-a-cap.md)

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from verify.explorer import Model
+from verify.ledger.forks import Forking
 from verify.ledger.hubs import Hub
 from verify.ledger.outvotings import Outvoting, Overriding
 from verify.ledger.outwaitings import Forgetting, Outwaiting
@@ -42,7 +43,7 @@ class Stories:
 def cases(quick: bool) -> Iterator[Model[Any]]:
     if quick:
         yield from (Stories(range(first, first + 150)) for first in (0, 150))
-        yield from (Stories(range(50), kind) for kind in (Overtaking, Outvoting, Overriding, Outwaiting))
+        yield from (Stories(range(50), kind) for kind in (Overtaking, Outvoting, Overriding, Outwaiting, Forking))
         yield from (Stories(range(20), Hub), Stories(range(20), Forgetting), Stories(range(50, 100), Stranding))
         return
     yield SmallCase(2, bad=1, requests="cap stop")
@@ -56,5 +57,5 @@ def cases(quick: bool) -> Iterator[Model[Any]]:
     yield SmallCase(1, bad=2, requests="cap stop")
     yield SmallCase(1, bad=1, requests="start again stop", has_a_stream=False)
     yield from (Stories(range(2000), kind) for kind in (Stranding, Overtaking, Outvoting, Overriding, Outwaiting, Hub))
-    yield Stories(range(2000), Forgetting)
+    yield from (Stories(range(2000), kind) for kind in (Forgetting, Forking))
     yield from (Stories(range(first, first + 2000)) for first in range(0, 40_000, 2000))

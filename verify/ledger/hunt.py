@@ -5,6 +5,7 @@ from typing import Any
 
 from verify.explorer import Model
 from verify.ledger import Stories
+from verify.ledger.forks import Forking
 from verify.ledger.outvotings import Outvoting, Overriding
 from verify.ledger.outwaitings import Forgetting, Outwaiting
 from verify.ledger.strandings import Stranding
@@ -15,4 +16,5 @@ def cases(quick: bool) -> Iterator[Model[Any]]:
     yield Stories(range(100), Stranding)
     yield Stories(range(300), Outvoting)
     yield Stories(range(50), Overriding)
+    yield Stories(range(300), Forking)
     yield Stories(range(10_000))

@@ -3,7 +3,7 @@
 import pytest
 
 from airfare.model.stream import Cap, Refresh, Result, Show, Start, Stop, Stream
-from airfare_lab.scenario import Restart
+from airfare_lab.scenario import Crash, Restart
 from airfare_lab.simulator import Simulation
 from tests.protocol.ledger.stars import (
     REMEMBER_S,
@@ -37,6 +37,15 @@ def test_a_home_whose_neighbours_are_all_off_for_long_lists_nothing_until_they_a
         simulation.restore({"h": {} if disk == "empty" else disk_before_any_neighbour()})
     assert [listing(simulation, t) for t in (11.1, 100, back_at - 1, back_at + 15)] == [None] * 4
     assert listing(simulation, back_at + 30) == {"capped": None, "stopped": None}
+
+
+def test_a_stream_that_began_after_a_lost_disk_that_nobody_remembers_resumes_at_once_after_a_power_cut():
+    """For ten minutes the home waits for neighbours that the lost disk may have known, but not for this stream."""
+    lost = Crash(0, "x"), Crash(4, "h"), Restart(5, "h", "empty"), Restart(10, "x")
+    simulation = play(star("x", *lost, *crash(50, "hx"), *restart(51, "hx"), duration_s=100))
+    simulation.run_until(40)
+    confirmed(simulation, Start(Stream("new", "x", LADDERS["flat"], 0), new_name=True))
+    assert (served(simulation, 55), listing(simulation, 55)) == ({"new": None}, None)
 
 
 def test_a_home_that_trusts_an_empty_disk_asks_its_neighbours_before_it_denies_a_stream():
