@@ -8,7 +8,7 @@ import time
 import pytest
 
 from airfare.gate.household import Household
-from airfare.gate.rules import REST_MS, SLOW_MS
+from airfare.gate.rules import QUIC_PORT, REST_MS, SLOW_MS
 from airfare.gate.settings import GateSettings, Pool
 from airfare.gate.table import Counts, Table
 from airfare.model.gate import LOWEST_PRIORITY
@@ -105,6 +105,22 @@ def test_a_household_is_counted_but_not_for_small_packets_or_an_apps_own_stream(
         assert 1000 < await counted() - before < 1100
 
     play(pool, story)
+
+
+@pytest.mark.parametrize(("port", "pauses"), [(3478, 10), (QUIC_PORT, 0)], ids=["a call", "QUIC"])
+def test_a_video_call_never_looks_like_a_download(play, port, pauses):
+    async def story(bench, enforcer, table):
+        with bench.there.entered(), socket.socket(type=socket.SOCK_DGRAM) as back:
+            back.sendto(b"", ("10.0.0.1", PORT))  # A household that is never heard counts as a film anyway.
+        await draw_for_longer_than_a_page()
+        before = (await table.read())[HOUSEHOLD].pauses
+        with socket.socket(type=socket.SOCK_DGRAM) as out:
+            out.bind(("", port))
+            for _ in range(10):
+                out.sendto(bytes(1000), (V4, PORT + 1))
+        assert (await table.read())[HOUSEHOLD].pauses - before == pauses
+
+    play(HOUSEHOLD.pool, story)
 
 
 def test_a_request_is_a_pause_unless_it_follows_straight_on_from_a_long_answer(play, monkeypatch):

@@ -9,7 +9,8 @@ relay. So a reading lists nobody who browses or watches on an idle path, and the
 
 A *pause* is a request that does not follow straight on from a long answer. A player makes one when it has rested with
 a full buffer, and when it fetches something short, such as a segment of sound or a playlist. An endless download makes
-no requests, and one in pieces makes each as the last piece ends.
+no requests, and one in pieces makes each as the last piece ends. A video call never pauses either, but must not
+be slowed as a download is. So each of its packets counts as a pause: any UDP but QUIC is taken for a call.
 """
 
 import zlib
@@ -193,6 +194,7 @@ class _PoolRules:
         self._chain(
             "answer",
             f"add @reached# {{ {receiver} : {self._header} daddr }}",
+            f"udp sport != {QUIC_PORT} update @paused# {{ {receiver} counter }}",
             f"{receiver} != @heard# update @paused# {{ {receiver} counter }}",
             f"{beyond_short} update @long# {{ {receiver} }}",
         )
