@@ -7,8 +7,10 @@ import contextlib
 
 import pytest
 
+from airfare.radio.linux import enforcer as module
 from airfare.radio.linux.datapath.nftables import offloaded_devices
-from airfare.radio.linux.netlink import NETFILTER, Netlink, attribute, text, u32
+from airfare.radio.linux.datapath.stacking import stacked_on
+from airfare.radio.linux.netlink import NETFILTER, ROUTE, Netlink, attribute, text, u32
 from tests.radio.linux.test_enforcer import bench
 from tests.radio.linux.traffic import until
 
@@ -28,7 +30,17 @@ def test_a_kernel_with_no_flowtable_lists_none(namespace):
         assert offloaded_devices(netlink) == set()
 
 
-def test_a_relay_shapes_only_while_no_mesh_interface_is_in_a_flowtable(bench, monkeypatch, caplog):
+def test_the_interfaces_above_a_device_are_found_through_bridges_and_virtual_lans(namespace):
+    router = namespace()
+    router.run("ip link add eth1 type veth peer name eth2", "ip link add eth1.5 link eth1 type macvlan")
+    router.run("ip link add br-mesh type bridge", "ip link set eth1.5 master br-mesh")
+    with router.entered(), contextlib.closing(Netlink(ROUTE)) as netlink:
+        assert stacked_on({"eth1"}, netlink) == {"eth1", "eth1.5", "br-mesh"}
+        assert stacked_on({"eth2"}, netlink) == {"eth2"}
+
+
+@pytest.mark.parametrize("listed", ["mesh0", "port"])
+def test_a_relay_shapes_only_while_no_mesh_interface_is_in_a_flowtable(bench, monkeypatch, caplog, listed):
     def dump(netlink, kind, *rest, real=Netlink.dump):
         return list(flowtables) if kind == NFT_MSG_GETFLOWTABLE else real(netlink, kind, *rest)
 
@@ -39,6 +51,8 @@ def test_a_relay_shapes_only_while_no_mesh_interface_is_in_a_flowtable(bench, mo
         bench.here.run("nft add table inet fw4")
         await until(lambda: enforcer.shapes and enforcer.clears_marks, "it to shape")
 
-    flowtables = [flowtable("lan", "wan"), flowtable("wan", "mesh0")]
+    flowtables = [flowtable("lan", "wan"), flowtable("wan", listed)]
+    above = {"port": {"mesh0"}}  # The bench's interface is no bridge, so the test above covers the real look-up.
+    monkeypatch.setattr(module, "stacked_on", lambda names, _: {*names}.union(*(above.get(n, ()) for n in names)))
     monkeypatch.setattr(Netlink, "dump", dump)
     bench.run(story)
