@@ -15,9 +15,11 @@ import json
 import os
 import random
 import tempfile
+import threading
 import time
+from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 
@@ -29,6 +31,7 @@ from benchmarks.sectors.story import PHASES_S, SILENCE_EVERY_S, SILENCE_S, UPWAR
 SETTLE_S = 6  # for airfare to start
 LAST_REPORTS_S = 4
 SILENT_MBPS = 0.001
+ROUGH_S = 0.2
 
 
 def play(network: Network, *, is_told: bool) -> dict[str, tuple[float, float]]:
@@ -83,11 +86,29 @@ def run(given: argparse.Namespace, shaper: str) -> Figures:
             network.start_airfare(AIRFARE if shaper == "airfare" else Path(shaper).absolute(), given.gate)
         time.sleep(SETTLE_S)
         _check_programs(network)
+        if given.rough:
+            stack.enter_context(_roughening(network, given.seed))
         phases = play(network, is_told=shaper == "told")
         _check_programs(network)
         (folder / "phases.json").write_text(json.dumps(phases))
         cpu_percent = 100 * sum(_cpu_s(each.pid) for each in network.programs) / sum(PHASES_S.values())
         return Record(network.logs, links, phases).figures() | {"processor %": cpu_percent}
+
+
+@contextmanager
+def _roughening(network: Network, seed: int) -> Iterator[None]:
+    def keep_roughening() -> None:
+        draw = random.Random(seed)
+        while not over.wait(ROUGH_S):
+            network.roughen(draw)
+
+    over, thread = threading.Event(), threading.Thread(target=keep_roughening)
+    thread.start()
+    try:
+        yield
+    finally:
+        over.set()
+        thread.join()
 
 
 def _check_programs(network: Network) -> None:
@@ -106,6 +127,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="by default, a new one")
     parser.add_argument("--tcp", choices=["cubic", "bbr"], default="cubic")
     parser.add_argument("--no-timestamps", action="store_true", help="no router or household answers ICMP timestamps")
+    parser.add_argument("--rough", action="store_true", help="sectors' rates vary by 30%%, five times a second")
     parser.add_argument("--gate", default="", metavar="TOML", help="a line for airfare's `[gate]` table")
     parser.add_argument("--keep", metavar="FOLDER", help="keep the logs in this folder")
     parser.add_argument("--json", type=Path, metavar="FILE", help="also write the figures to this file")

@@ -6,7 +6,9 @@
 A ~ is a bridged radio, with a plain queue of 300 kB in each direction. Only the gateway runs anything but Linux.
 """
 
+import random
 import sys
+import threading
 from contextlib import ExitStack, closing
 from pathlib import Path
 
@@ -19,6 +21,7 @@ INTERNET_S = 0.02
 TUNED_SHARE = 0.95  # of a link's rate, which every shaper is given
 FRAME_PER_PAYLOAD = 1514 / 1472  # airfare's settings count payload
 PLAN_MBPS = 25
+ROUGHNESS = 0.3
 
 
 class Network:
@@ -28,6 +31,7 @@ class Network:
         self.routers = {name: self._router() for name in ("gateway", *self.links)}
         self._addresses = {name: f"10.99.0.{number}" for number, name in enumerate(self.routers, 1)}
         self._air, self.gateway = self._router(), self.routers["gateway"]
+        self._mbps, self._setting_rates = dict[str, float](), threading.Lock()
         self.logs: list[Path] = []
         self.programs: list[Process] = []  # airfare's
         self._join_internet()
@@ -40,8 +44,16 @@ class Network:
         return namespace.spawn([*program, self._congestion_control, *roles], log)
 
     def set_rate(self, link: Link, mbps: float, *, is_upward: bool = False) -> None:
-        port = f"{link.name}-{'up' if is_upward else 'down'}"
-        self._air.run(f"tc qdisc replace dev {port} root tbf rate {1000 * mbps:.0f}kbit burst 6k limit 300k")
+        with self._setting_rates:
+            self._mbps[port := f"{link.name}-{'up' if is_upward else 'down'}"] = mbps
+            self._air.feed("tc -batch -", [_radio(port, mbps)])
+
+    def roughen(self, draw: random.Random) -> None:
+        """Moves each sector's downward rate to somewhere near its mean."""
+        ports = [f"{link.name}-down" for link in self.links.values() if link.roles]
+        with self._setting_rates:
+            rates = {port: self._mbps[port] * draw.uniform(1 - ROUGHNESS, 1 + ROUGHNESS) for port in ports}
+            self._air.feed("tc -batch -", [_radio(port, mbps) for port, mbps in rates.items()])
 
     def prepare_detour(self, sector: Link) -> None:
         self._add_delay(self.routers[sector.parent], DETOUR_S)
@@ -141,6 +153,10 @@ class Network:
 
     def _route(self, here: str, prefix: str, there: str) -> None:
         self.routers[here].run(f"ip route add {prefix} via {self._addresses[there]} dev to-{there} onlink")
+
+
+def _radio(port: str, mbps: float) -> str:
+    return f"qdisc replace dev {port} root tbf rate {max(1000 * mbps, 1):.0f}kbit burst 6k limit 300k"
 
 
 def _prefix(sector: Link) -> str:
