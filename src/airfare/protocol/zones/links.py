@@ -121,9 +121,7 @@ class Links:
             if reading.owed_kbps:
                 names = member.card.name, reading.to
                 self._debts[member, slot] = [self.acquire(*each, is_owned=False) for each in (names, names[::-1])]
-            is_dated = reading.tick and not (old and old.tick == reading.tick)
-            late_s = member.lateness_s(reading.tick * SURVEY_S, self._clock.now) if is_dated else 0
-            link = self._refresh_both_ways(member.tag, receiver, late_s)
+            link = self._refresh_both_ways(member.tag, receiver)
         if debts:
             self._refresh_both_ways(member.tag, was)
         for debt in debts:
@@ -162,14 +160,14 @@ class Links:
         member = self._roll.members.get(relay)
         return self._readings[member].get(to) if member else None
 
-    def _refresh_both_ways(self, relay: int, other: int, late_s: float = 0) -> BusyLink | None:
+    def _refresh_both_ways(self, relay: int, other: int) -> BusyLink | None:
         if back := self._by_ends.get((other, relay)):
             self._refresh(back)
         if link := self._by_ends.get((relay, other)):
-            self._refresh(link, late_s)
+            self._refresh(link)
         return link
 
-    def _refresh(self, link: BusyLink, late_s: float = 0) -> None:
+    def _refresh(self, link: BusyLink) -> None:
         """A link's conflicts count as known once we know whom both its ends hear, or that one of them is silent.
 
         A receiver stands in for a guard only across a break. Its estimate keeps starts and raises off the link's
@@ -199,7 +197,7 @@ class Links:
         owed_forth = forth.owed_kbps[0] if forth and forth.owed_kbps else 0
         facts.owed_kbps = max(owed_forth, back.owed_kbps[1] if back and back.owed_kbps else 0)
         facts.is_owned = link.ends in self._once_owned  # Our permits may still be all that holds its rivals back.
-        self._allocator.set_link(facts, self._clock.now - facts.lag_s - late_s)
+        self._allocator.set_link(facts, self._clock.now - facts.lag_s)
         if link.beyond or (forth and forth.limit_kbps):
             self._refresh_beyond(link, forth)
 

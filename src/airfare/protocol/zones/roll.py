@@ -40,7 +40,6 @@ class Member:
         self.is_recalled = False  # after a long silence, it is present again only once it has answered a new call
         self.has_ended = False
         self.has_rejoined = False  # without a restart, so that its next session claims all the flows that are left
-        self._least_offset_s = math.inf
 
     @property
     def is_present(self) -> bool:
@@ -49,15 +48,6 @@ class Member:
     @property
     def delay_s(self) -> float:
         return self.card.delay_ms / 1000
-
-    def lateness_s(self, sent_at: float, now: float) -> float:
-        """Returns how much longer than usual some news took, given when it was sent by the member's own clock.
-
-        The two clocks are compared by the quickest news so far. So they need not agree, and may drift apart.
-        """
-        offset_s = (1 - c.CLOCK_DRIFT) * now - self.delay_s - sent_at
-        self._least_offset_s = min(self._least_offset_s, offset_s)
-        return max(offset_s - self._least_offset_s - c.JITTER_S, 0)
 
 
 class Roll:
