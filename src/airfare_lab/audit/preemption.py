@@ -4,6 +4,8 @@
 from 6 s before it was last active. It is also broken if there was no cause in the 15 s before then. A cause is a fade
 or a new link or conflict in its groups, a new route for it or for a stream above it, the return of such a stream, or
 the lapse of its seat. A stream above it that is shut out, because it does not fit even at the best, is no excuse.
+A stream ranks last until news of its admission, or of its move, can have reached its stewards. So for a round trip and
+a second after it begins to send on a path, every other stream counts as above it.
 
 `resume` is broken if a stream has been preempted for 10 s on a whole and unchanged route, although at the worst in that
 time its base layer and those of the active streams that outrank it load its groups to 0.945 or less.
@@ -11,9 +13,11 @@ time its base layer and those of the active streams that outrank it load its gro
 
 from collections.abc import Iterator
 from functools import partial
+from itertools import takewhile
 
 import numpy as np
 
+from airfare.model.stream import State
 from airfare_lab.audit.admission import MEMORY_S, SEAT_S
 from airfare_lab.audit.bases import BaseLoads
 from airfare_lab.audit.grants import RESUME_S, could_run
@@ -23,6 +27,7 @@ from airfare_lab.audit.streams import History
 
 CAUSE_S = 15.0  # a stream's own groups must have changed within this time before it is preempted
 SHUT_OUT_S = 10.0  # a stream that has had no room for this long is no excuse for preempting another
+STEWARD_TRIP_S = 1.0  # news of an admission takes this long to pass from a path to its steward, and a ruling back
 ROOM_TO_RESUME = 0.945
 NO_CAUSE = "nothing had changed in its groups"
 
@@ -59,8 +64,19 @@ class Preemptions:
         if not self._had_a_cause(stream, t):
             return NO_CAUSE
         span = _last_active(stream, t) - MEMORY_S, t
-        load = self._bases.at_the_peak(stream, span, self._above(stream, t), enough=CEILING - ROUNDING)
+        above = self._above(stream, t, ranks_are_known=not self._is_newcomer(stream, t))
+        load = self._bases.at_the_peak(stream, span, above, enough=CEILING - ROUNDING)
         return f"it fits beside those that outrank it, at {load:.3f}" if load <= CEILING - ROUNDING else None
+
+    def _is_newcomer(self, stream: History, t: float) -> bool:
+        """Whether its steward may not yet have known that it was admitted to its present path."""
+        rates = [rate for rate in stream.rates if rate.state is State.ACTIVE and rate.t <= t]
+        if not rates:
+            return False
+        path, control = rates[-1].path, self._run.air.scenario.control
+        began_at = min(rate.t for rate in takewhile(lambda rate: rate.path == path, reversed(rates)))
+        hop_s = (control.hop_delay_ms + control.jitter_ms) / 1000
+        return t <= began_at + 2 * (len(path or ()) - 1) * hop_s + STEWARD_TRIP_S
 
     def _above(self, stream: History, t: float, ranks_are_known: bool = True) -> list[History]:
         last_active = _last_active(stream, t)

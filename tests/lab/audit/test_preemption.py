@@ -22,6 +22,19 @@ def test_preemption_goes_by_rank(story, victim, late_start, late_priority, broke
     assert story.broken() - {"resume"} == broken
 
 
+@pytest.mark.parametrize(
+    ("started_at", "mbps", "broken"), [(10.2, 0.9, set()), (9, 0.9, {"preemption"}), (10.2, 1.1, {"preemption"})]
+)
+def test_a_stream_ranks_last_for_its_first_round_trip_but_is_preempted_only_for_lack_of_room(
+    story, started_at, mbps, broken
+):
+    story.link("ab", (10, mbps))
+    story.start(1, "humble", "ab")
+    story.start(started_at, "grand", "ab", priority=5)
+    story.tell(11, "grand", State.PREEMPTED)
+    assert story.broken() - {"resume"} == broken
+
+
 def test_no_start_may_evict(story):
     story.link("ab", mbps=0.9)
     story.start(1, "humble", "ab")

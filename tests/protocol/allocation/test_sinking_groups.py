@@ -68,10 +68,7 @@ def test_a_deep_dip_that_is_over_preempts_nobody_in_a_later_overload():
     assert all(path.sending for path in paths[:4])
 
 
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-preemption-on-half-a-fade.md")
-
-
-@pytest.mark.parametrize(("then_kbps", "running"), [(990, 2), pytest.param(700, 1, marks=OPEN)])
+@pytest.mark.parametrize(("then_kbps", "running"), [(990, 2), (700, 1)])
 def test_a_new_steward_waits_for_its_roll_call_before_it_preempts_unless_another_deep_fall_comes(then_kbps, running):
     bench = Bench()
     bench.link("ab", 2000)

@@ -199,7 +199,8 @@ def test_a_junior_steward_thins_its_faded_link_although_a_far_senior_plans_the_g
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
-def test_three_quick_falls_at_a_border_of_zones_preempt_no_stream_that_fits(seed):
+def test_three_quick_falls_at_a_border_of_zones_end_in_time_and_leave_every_stream_running_that_fits(seed):
+    """After the second fall no time is left to wait for rivals, so the stream may first give way to a larger one."""
     links = (
         "ab",
         "ac",
@@ -216,4 +217,5 @@ def test_three_quick_falls_at_a_border_of_zones_preempt_no_stream_that_fits(seed
     scenario = mesh(
         links, *starts, start(3.94, "fc", "s5"), ladders=ladders, control=Control(150, 10), seed=seed, duration_s=22
     )
-    assert {rate.state for rate in rates(kept_promises(scenario)[1], "fits")} == {State.ACTIVE}
+    told = rates(kept_promises(scenario)[1], "fits")
+    assert len(told) <= 3 and told[-1].state is State.ACTIVE and told[-1].t < 17.35 + 3.5

@@ -59,6 +59,7 @@ class Allocator:
         self._braking: dict[Link, None] = {}
         self._has_ceilings = False
         self._starts: dict[Path, None] = {}
+        self._pending_starts = preemption.PendingStarts()
         self._preempted: dict[Path, Group] = {}
         self._rising: dict[Path, None] = {}  # the paths whose targets are not yet reserved
         self._unsent: dict[Path, None] = {}  # the paths whose rulings may have changed since they were last sent
@@ -239,7 +240,8 @@ class Allocator:
             return
         self._preempt_at = now + c.GAP_PER_PATH_S * len(self._zone.paths) - c.SOON_S
         before = self._preempted
-        shut_out = partial(preemption.shut_out, now, self._zone.groups, before, self._listener.heard_at)
+        overdue = self._pending_starts.overdue(now, self._zone.groups, self._alarm.by)
+        shut_out = partial(preemption.shut_out, now, self._zone.groups, before, self._listener.heard_at, overdue)
         self._preempted = shut_out(self._overloads.sinking)
         if self._overloads.note_preemptions(now, [group for path, group in self._preempted.items() if path.kept]):
             self._preempted = shut_out(self._overloads.sinking)
@@ -262,14 +264,18 @@ class Allocator:
         """Returns how long a preemption can wait for news that may shut out a larger stream of a higher rank instead.
 
         A new steward has yet to hear from some rivals. Any steward hears of a fade from one end of its link first.
+        Only a single fall leaves time for either, since the overload is then no older than that.
         """
         slack_s = c.FIRST_CUT_BY_S - path.facts.delay_s
         due = self.inherited_fall_at + slack_s
-        if self._clock.now < due and not self._knows_all_rivals_of(path):
+        if self._clock.now < due and not (self._has_fallen_again(group) or self._knows_all_rivals_of(path)):
             return due
         fell_at, heard_by = preemption.one_sided_fade(group, self._clock.now)
         began_at = min(fell_at, self._overloads.began_at(group))
         return min(heard_by, began_at + slack_s - path.facts.delay_s)  # which leaves time for a second preemption
+
+    def _has_fallen_again(self, group: Group) -> bool:
+        return any(link.readings.dropped_at > self.inherited_fall_at + c.OTHER_WAY_S for link in group.links)
 
     def _knows_all_rivals_of(self, path: Path) -> bool:
         return bool(self._clearance(path, Clearance.BASES)) and all(group.is_known for group in self._zone.groups)

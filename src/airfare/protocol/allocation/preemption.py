@@ -17,12 +17,13 @@ from functools import cache
 from itertools import groupby
 from operator import attrgetter
 
-from airfare.protocol.allocation.books import Group, Link, Path, Route, paths_in
+from airfare.protocol.allocation.books import Group, Link, Path, Route, Stream, paths_in
 from airfare.protocol.allocation.commit import by_group
 from airfare.protocol.allocation.constants import (
     CRASH_SHOWS_S,
     DISPLACE_S,
     HOLD_DOWN_S,
+    LAST_CUT_BY_S,
     OTHER_WAY_S,
     RESUME_LIMIT,
     ROOMY_LIMIT,
@@ -38,18 +39,23 @@ def shut_out(
     groups: Iterable[Group],
     preempted: Collection[Path],
     heard_at: Callable[[LinkFacts], float],
-    sinking: Collection[Group] = (),
+    overdue: Collection[Stream],
+    sinking: Collection[Group],
 ) -> dict[Path, Group]:
     """Returns the paths whose base layers do not fit, each with a group that has no room for it.
 
     A start can be shut out once it holds airtime, since its home may have admitted it. But it may yet be refused, so it
-    counts against no stream and no other start. Nor, at first, does a stream that resumes count against one that runs:
-    the stop that has made room for it in another zone may be about to make room here too. So may a crash, and that
-    takes longer to show.
+    counts against no stream and no other start. If news of its fate is `overdue`, it ranks last, which ends any
+    overload that it is causing.
+
+    Nor, at first, does a stream that resumes count against one that runs: the stop that has made room for it in another
+    zone may be about to make room here too. So may a crash, and that takes longer to show.
     """
     limit = ROOMY_LIMIT if preempted else MAX_LOAD
     crowded = {group for group in groups if group.load.seats + group.load.starting > limit}
-    ranked = sorted(filter(_takes_part, paths_in(crowded)), key=attrgetter("rank", "born_at"))
+    ranked = sorted(
+        filter(_takes_part, paths_in(crowded)), key=lambda path: (path.stream in overdue, path.rank, path.born_at)
+    )
     if not ranked:
         return {}
     left_out = _go_down(now, ranked, crowded, preempted, sinking)
@@ -75,6 +81,30 @@ def shut_out(
 def waits_for_a_start(group: Group) -> bool:
     """Whether a preemption there may depend on news of whether a start was admitted."""
     return group.load.starting > 0 and group.load.seats + group.load.starting > MAX_LOAD
+
+
+class PendingStarts:
+    """The starts that hold airtime in a group with no room for them. Their homes may have admitted them already."""
+
+    def __init__(self) -> None:
+        self._crowded_since: dict[Path, float] = {}
+
+    def overdue(self, now: float, groups: Iterable[Group], wake_by: Callable[[float], None]) -> set[Stream]:
+        """Returns those of whose fate any later news would come too late to end the overload in time."""
+        earlier, since, overdue = self._crowded_since, dict[Path, float](), set[Stream]()
+        for group in filter(waits_for_a_start, groups):
+            paths = paths_in([group])
+            fell_at = min([now, *[link.changed_at for link in group.links]])
+            slack_s = LAST_CUT_BY_S - max([path.facts.delay_s for path in paths])
+            for path in paths:
+                if path.facts.standing is Standing.APPLYING and path.facts.held and path.asks:
+                    since[path] = min(earlier.get(path, now), since.get(path, now), fell_at)
+                    if now >= since[path] + slack_s:
+                        overdue.add(path.stream)
+                    else:
+                        wake_by(since[path] + slack_s)
+        self._crowded_since = since
+        return overdue
 
 
 def one_sided_fade(group: Group, now: float) -> tuple[float, float]:
