@@ -56,7 +56,7 @@ def test_zones_agree_anew_after_a_change_and_then_change_no_layer(seed, events):
 
 @pytest.mark.slow
 def test_stewards_whose_joint_search_fails_plan_as_usual(monkeypatch):
-    monkeypatch.setattr(joint, "solve", lambda _: 1 / 0)
+    monkeypatch.setattr(joint, "best_layers", lambda _: 1 / 0)
     scenario = replace(still_mesh(HARD_SEEDS[0]), duration_s=25)
     with pytest.warns(RuntimeWarning, match="ZeroDivisionError"):
         lines = Simulation(scenario).finish()
@@ -116,7 +116,7 @@ def test_a_mesh_that_is_too_large_for_a_pool_reaches_the_optimum(name, enlarge):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("name", HARD_MESHES)
-def test_a_mesh_in_which_a_gates_stream_prevents_a_pool_reaches_the_optimum(name):
+def test_a_mesh_with_a_gates_stream_reaches_the_optimum(name):
     scenario = HARD_MESHES[name]()
     simulation, first = Simulation(scenario), scenario.events[0]
     simulation.run_until(1)

@@ -46,7 +46,7 @@ class Allocator:
         self._clock, self._listener = clock, listener
         self._zone = Zone(clock, is_cable)
         self._sharing = ThriftySharing(self._zone, policy, self._may_rise)
-        self.agreement = self._sharing.agreement
+        self.pooling = self._sharing.pooling
         self._overloads = Overloads()
         self._reports = Reports(channel)
         self.worker = Worker(clock)  # which makes the plans. No fact may change except in its actions

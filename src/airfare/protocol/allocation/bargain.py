@@ -104,7 +104,7 @@ def _take_what_is_agreed(draft: Draft, found: Mapping[Path, int]) -> None:
     """Moves without the layers that are still in dispute, if that is a gain even so."""
     agreed = {path: min(layers, path.ceiling) for path, layers in found.items()}
     present = sum([path.curve.utility[path.target] for path in agreed])
-    if c.UNAGREED_ENOUGH * sum([path.curve.utility[layers] for path, layers in agreed.items()]) > present:
+    if (1 - c.LEAST_SWAP_GAIN) * sum([path.curve.utility[layers] for path, layers in agreed.items()]) > present:
         for path, layers in agreed.items():
             draft.move(path, layers)
 

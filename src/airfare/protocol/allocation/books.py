@@ -220,10 +220,8 @@ class Path:
         self.highest_price = math.inf  # in still air, the price at which its sender wants the layers found for it
         self.tolls: tuple[float, ...] = ()  # in a bargain, as in the next ruling
         self.proposed = 0  # in a bargain, the layers that this zone would give it
-        self.advised = MAX_LAYERS  # with no pool, the layers that are best for it as far as the nearest zones go
-        self.agreed = 0  # the layers that a pool of zones has found for it
+        self.advised = MAX_LAYERS  # the layers that are best for it as far as the nearest zones go
         self.is_inherited = False  # whether it has just come from an earlier steward, whose search may stand
-        self.is_held_back = False  # whether this zone has no room for one more than those
         self.scouts = False  # whether this start may cost nobody a layer yet, since another zone may refuse it
         self.has_queued = False
         self.has_turn = False  # whether admission lets this start reserve
@@ -287,12 +285,10 @@ class Path:
     def take_over_from(self, part: Path) -> None:
         """New stamps put a flow in the books anew. It must keep its price, or its sender would give up layers."""
         self.highest_price = min(self.highest_price, part.highest_price)
-        if part.agreed:
-            self.agreed, self.is_held_back = part.agreed, part.is_held_back
 
     def forget_search(self) -> None:
         self.tolls, self.proposed = (), 0
-        if not (self.agreed or self.is_inherited):
+        if not self.is_inherited:
             self.highest_price = math.inf
 
     def lower_price_for(self, *layers: int) -> None:

@@ -1,50 +1,19 @@
 """Solves the joint problem of a pool of zones.
 
-Every steward of the pool works this out for itself. It depends on nothing but their statements, not even on the time
-that it takes, so they all get the same layers.
+The result depends on nothing but the zones' statements, not even on the time that it takes. So stewards that know the
+same zones get the same layers.
 """
 
 import math
-from collections import Counter
 from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from random import Random
-from typing import NamedTuple
 
 from airfare.protocol.allocation import constants as c
 from airfare.protocol.allocation.curve import curve_of
 from airfare.protocol.allocation.knapsack import Item, Option, pack
 from airfare.protocol.allocation.statement import Statement
 from airfare.protocol.worker import breathe
-
-
-class Part(NamedTuple):
-    """What one zone brings to a pool."""
-
-    statement: Statement
-    layers: tuple[int, ...]  # that each of its demands has
-    is_agreed: bool  # whether those come from an earlier solution, so that the promised time may be over
-
-
-class Award(NamedTuple):
-    layers: int
-    zones: int  # that the stream crosses
-
-
-def solve(parts: Sequence[Part]) -> dict[int, Award]:
-    """Returns the layers of each demand. Utility dips when layers change hands, so they do that only for a gain."""
-    problem = _problem(tuple([part.statement for part in parts]))
-    present = dict(zip(problem.ids, problem.most, strict=True))
-    for part in parts:
-        for demand, layers in zip(part.statement.demands, part.layers, strict=False):
-            if demand.is_ruled:
-                present[demand.id] = max(min(present[demand.id], layers), 1)
-    nearby = problem.nearest_to(list(present.values()))
-    enough = c.AGREED_ENOUGH if all(part.is_agreed for part in parts) else c.UNAGREED_ENOUGH
-    is_enough = problem.utility(nearby) >= enough * problem.utility(problem.best)
-    zones = Counter(demand.id for part in parts for demand in part.statement.demands)
-    chosen = zip(problem.ids, nearby if is_enough else problem.best, strict=True)
-    return {each: Award(layers, zones[each]) for each, layers in chosen}
 
 
 def best_layers(statements: Sequence[Statement]) -> dict[int, int]:
@@ -78,12 +47,6 @@ class _Problem:
     def utility(self, allocation: list[int]) -> float:
         return sum([curve.utility[layers] for curve, layers in zip(self._curves, allocation, strict=True)])
 
-    def nearest_to(self, allocation: list[int]) -> list[int]:
-        """Cuts an allocation if it does not fit, and fills the room that it leaves."""
-        if min(self._rooms_left(allocation), default=0) < -c.ROUNDING:
-            allocation = self._best_between([1] * len(allocation), allocation, c.NARROW_BEAM, (1, 0))
-        return self._best_between(allocation, self.most, c.NARROW_BEAM, (0,))
-
     def _search(self) -> list[int]:
         """Searches among all the streams, and then again among a few neighbours at a time while the rest stand."""
         width = max(min(c.SEARCH_WORK // max(sum(self.most), 1), c.MAX_BEAM), 2)
@@ -94,7 +57,7 @@ class _Problem:
             lows = [1 if stream in free else layers for stream, layers in enumerate(best)]
             highs = [self.most[stream] if stream in free else layers for stream, layers in enumerate(best)]
             best = max(best, self._best_between(lows, highs, c.NARROW_BEAM, (rng.random(),)), key=self.utility)
-        return self.nearest_to(best)
+        return self._best_between(best, self.most, c.NARROW_BEAM, (0,))
 
     def _neighbours(self, first: int, rng: Random) -> set[int]:
         """Returns a few streams, each of which shares a group with an earlier one."""

@@ -70,7 +70,7 @@ def _demanded_layers(path: Path) -> int:
     """A radio's ceiling is below `PRICED_LOAD`. So what it withholds counts too, or a full link would have no price."""
     if path.ceiling == path.radio_limit and any(link.facts.ceiling_kbps for link in path.route.links):
         return max(min(path.facts.want, path.curve.top), path.ceiling)
-    return path.agreed + path.is_held_back if path.agreed else path.ceiling
+    return path.ceiling
 
 
 def _loads(kbps: Mapping[Route, float]) -> dict[Group, float]:

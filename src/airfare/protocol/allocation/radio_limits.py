@@ -48,7 +48,7 @@ def radio_limits(braking: Iterable[Link], over_ceiling: Iterable[Group]) -> dict
 
 
 def _asked(path: Path) -> int:
-    return min(path.facts.want, path.facts.allowed_elsewhere, path.agreed or MAX_LAYERS)
+    return min(path.facts.want, path.facts.allowed_elsewhere)
 
 
 def _shed(layers: dict[Path, int], shares: Mapping[Path, float], room: float) -> float:

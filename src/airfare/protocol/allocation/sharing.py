@@ -15,13 +15,13 @@ from contextlib import suppress
 from airfare.model.ladder import MAX_LAYERS
 from airfare.protocol.allocation import constants as c
 from airfare.protocol.allocation import prices
-from airfare.protocol.allocation.agreement import Agreement
 from airfare.protocol.allocation.books import Group, Path, Room, paths_in
 from airfare.protocol.allocation.crowd import foremost
 from airfare.protocol.allocation.draft import Draft, OverdueError
 from airfare.protocol.allocation.households import level_households
 from airfare.protocol.allocation.overloads import Orders
 from airfare.protocol.allocation.policy import Policy
+from airfare.protocol.allocation.pooling import Pooling
 from airfare.protocol.allocation.still_air import StillAir
 from airfare.protocol.allocation.thinning import thinned_layers
 from airfare.protocol.allocation.zone import Zone
@@ -45,9 +45,8 @@ class Sharing:
         self._thinned: dict[Path, int] = {}
         self._still_air = StillAir(policy)
         self._cut_for_seniors: dict[Path, float] = {}  # when each was cut, in a group that another steward plans
-        self.agreement = Agreement(zone, may_rise)
+        self.pooling = Pooling(zone, may_rise)
         self._began_at = math.inf  # when the first path came
-        self._keeps_agreement = False  # as of this plan
 
     @property
     def bargain_at(self) -> float:
@@ -82,8 +81,6 @@ class Sharing:
             path.target = max(path.target, *(min(each.facts.sending, each.limit) for each in path.stream.paths))
         path.ceiling = max(min(most, facts.allowed_elsewhere + ahead), 1)
         path.target = max(min(path.target, path.ceiling), 1)
-        if path.agreed and self._keeps_agreement:
-            path.target = min(path.agreed, path.ceiling)
         path.is_planned = is_planned
         may_scout = (path.scouts or not before) and is_planned and self._is_still
         path.scouts = may_scout and _may_be_refused_elsewhere(path, now)
@@ -110,7 +107,7 @@ class Sharing:
                 group.room, group.is_seniors = room, is_seniors
                 changed.append(group)
         self._shortlist |= paths_in([group for group in changed if group.is_planned])
-        return paths_in(changed) | self._hand_back_to_seniors() | self._review_agreement()
+        return paths_in(changed) | self._hand_back_to_seniors()
 
     def _hand_back_to_seniors(self) -> dict[Path, None]:
         """A senior steward may have cut other streams than we did, and would never ask for our cuts to be undone."""
@@ -119,12 +116,6 @@ class Sharing:
         for path in due:
             del self._cut_for_seniors[path]
         return {path: None for path in due if path.facts in self._zone.paths}
-
-    def _review_agreement(self) -> dict[Path, None]:
-        """An agreement leaves no room for any other stream, so it is set aside while one needs some."""
-        paths, before = self._zone.paths.values(), self._keeps_agreement
-        self._keeps_agreement = self.agreement.stands and all(p.agreed or p.scouts or not p.ceiling for p in paths)
-        return dict.fromkeys(paths) if self._keeps_agreement and not before else {}
 
     def survey(self, now: float) -> None:
         zone = self._zone
@@ -166,9 +157,7 @@ class Sharing:
     def allowed(self, path: Path) -> int:
         """Returns the layers that a path could have here, if its other zones agreed."""
         now = self._zone.clock.now
-        if path.ceiling and path.is_held_back:
-            return min(path.agreed, path.radio_limit)
-        if path.agreed or not (path.ceiling and path.is_planned):
+        if not (path.ceiling and path.is_planned):
             return path.radio_limit
         if path.proposed:
             return min(max(path.target, path.proposed), path.radio_limit)
@@ -210,7 +199,7 @@ class Sharing:
             if draft.excess(delays) > _one_layer_each(draft) / 2:
                 draft = Draft(zone.clock, planned, paths_in(planned), orders.margins, self._may_rise)
             draft.cut_to_fit(delays)
-            if draft.paths and is_rested and not (draft.is_overdue or self._keeps_agreement):
+            if draft.paths and is_rested and not draft.is_overdue:
                 self._shared_at = now
                 distant = _too_far_to_cut(draft, orders)
                 with suppress(OverdueError):
@@ -233,7 +222,7 @@ class Sharing:
         self._thinned = {path: layers for path, layers in thinned.items() if path.facts in self._zone.paths}
 
     def _share_out(self, draft: Draft) -> None:
-        if draft.is_still and self._policy.searches and not self.agreement.stands:
+        if draft.is_still and self._policy.searches:
             self._still_air.plan(draft)
             self._zone.changed |= dict.fromkeys(filter(self._is_out_of_date, draft.paths))
         else:

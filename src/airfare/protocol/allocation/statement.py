@@ -1,7 +1,7 @@
 """A zone's part of the problem that a pool of zones solves together: its full groups, and the streams that cross them.
 
 A statement has nothing that follows from prices, from senders' choices or from other zones' rulings. So it stays the
-same while the zones carry out its solution.
+same while the zones bargain.
 """
 
 from collections import defaultdict
@@ -15,7 +15,6 @@ from airfare.model.ladder import MAX_KBPS, MAX_LAYERS, MIN_KBPS
 from airfare.protocol.allocation import constants as c
 from airfare.protocol.allocation.books import Link, Path
 from airfare.protocol.allocation.crowd import foremost
-from airfare.protocol.allocation.households import is_a_gates
 from airfare.protocol.allocation.zone import Zone
 from airfare.protocol.constants import MAX_LOAD
 from airfare.protocol.encoding import Count, Value, tag_of
@@ -49,7 +48,6 @@ class Constraint(NamedTuple):
 class Statement(Value, frozen=True):
     demands: Annotated[tuple[Demand, ...], Meta(max_length=c.MAX_STATED_STREAMS)]
     constraints: Annotated[tuple[Constraint, ...], Meta(max_length=c.MAX_STATED_GROUPS)]
-    binds: bool = True  # whether the zone would carry out a solution. Otherwise the statement serves only for advice
 
     def __post_init__(self) -> None:
         if any(len(each.shares) != len(self.demands) for each in self.constraints):
@@ -62,10 +60,7 @@ def id_of(path: Path) -> int:
 
 
 def state(zone: Zone, may_rise: Callable[[Path], bool]) -> Statement | None:
-    """It does not bind a zone with too many streams to state, or with a gate's, whose grants are made equal.
-
-    Returns None for a zone that has too many groups, or a crowd of streams among which none stand out.
-    """
+    """Returns None for a zone that has too many groups, or a crowd of streams among which none stand out."""
     paths = [path for path in zone.paths.values() if path.facts.standing and (path.ceiling or path.kept)]
     unstated: list[Path] = []
     if len(paths) > c.MAX_STATED_STREAMS:
@@ -87,14 +82,13 @@ def state(zone: Zone, may_rise: Callable[[Path], bool]) -> Statement | None:
         may_fill = sum([kbps * share for kbps, share in zip(upper_kbps, new.shares, strict=True)]) > new.room
         if may_fill and not any(_implies(old, new) for old in tightest):
             tightest = [*[old for old in tightest if not _implies(new, old)], new]
-    binds = not (unstated or any(map(is_a_gates, paths)))
-    return Statement(tuple(demands), tuple(sorted(tightest)), binds) if len(tightest) <= c.MAX_STATED_GROUPS else None
+    return Statement(tuple(demands), tuple(sorted(tightest))) if len(tightest) <= c.MAX_STATED_GROUPS else None
 
 
 def _demand(path: Path, may_rise: Callable[[Path], bool]) -> Demand:
     terms, most = path.facts.terms, min(path.facts.top, path.curve.top) if path.ceiling else path.kept
     if path.ceiling and most > 1 and not may_rise(path):
-        most = min(most, max(path.kept, path.agreed))
+        most = min(most, path.kept)
     return Demand(id_of(path), tuple(map(float, terms.rates)), terms.slopes, max(most, 1), path.ceiling > 0)
 
 

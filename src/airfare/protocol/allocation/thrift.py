@@ -40,7 +40,7 @@ class ThriftySharing(Sharing):
     def set_thrift(self, is_short: bool) -> None:
         self._is_short = is_short
         is_crowded = len(self._zone.paths) > c.MAX_STATED_STREAMS
-        self.agreement.is_possible = self._policy.searches and not (is_short and is_crowded)
+        self.pooling.is_possible = self._policy.searches and not (is_short and is_crowded)
         self._review_thrift()
 
     def classify(self) -> dict[Path, None]:
@@ -48,8 +48,8 @@ class ThriftySharing(Sharing):
         return super().classify()
 
     def _review_thrift(self) -> None:
-        """Once a pool has agreed, no layer changes at all, which no thrifty plan could better."""
-        is_thrifty = self._is_short and not self.agreement.stands
+        """In still air a search finds layers that need not change at all, which no thrifty plan could better."""
+        is_thrifty = self._is_short and self._zone.clock.now < self.pooling.still_at
         if self.is_thrifty and not is_thrifty:
             self._zone.changed |= dict.fromkeys(self._zone.paths.values())
             for group in self._zone.groups:

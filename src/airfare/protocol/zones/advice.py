@@ -1,7 +1,7 @@
-"""Where no pool forms, a steward solves the joint problem of the zones whose bulletins it has, to guide its bargains.
+"""A steward solves the joint problem of the zones whose bulletins it has, to guide its bargains.
 
-Its neighbours know slightly different zones, so the result binds nobody. But zones that share many streams know nearly
-the same, and those are the ones whose bargains would not settle by themselves.
+Its neighbours may know slightly different zones, so the result binds nobody. But zones that share many streams know
+nearly the same, and those are the ones whose bargains would not settle by themselves.
 """
 
 from airfare.protocol.allocation import joint
@@ -14,20 +14,22 @@ from airfare.protocol.zones.constants import ADVICE_S
 
 
 class Adviser:
-    def __init__(self, clock: Clock, allocator: Allocator, solver: Worker) -> None:
+    def __init__(self, clock: Clock, allocator: Allocator) -> None:
         self._clock, self._allocator = clock, allocator
         self._statements: list[Statement] = []
         self._layers: dict[int, int] = {}
-        self._solve_alarm = Alarm(clock, lambda: solver.decide(self._solve))
+        self._solver = Worker(clock)  # which is not the steward's own, so that no cut waits for it
+        self._solve_alarm = Alarm(clock, lambda: self._solver.decide(self._solve))
         self._advise_alarm = Alarm(clock, lambda: allocator.worker.decide(self._advise))
 
     def close(self) -> None:
         self._solve_alarm.cancel()
         self._advise_alarm.cancel()
+        self._solver.close()
 
-    def consider(self, parts: list[joint.Part]) -> None:
+    def consider(self, statements: list[Statement]) -> None:
         """Bulletins arrive one by one, so it solves only once they have stopped changing."""
-        statements = [part.statement for part in parts if part.statement.constraints]
+        statements = [statement for statement in statements if statement.constraints]
         if statements != self._statements:
             self._statements = statements
             self._solve_alarm.move(self._clock.now + ADVICE_S)
@@ -43,5 +45,5 @@ class Adviser:
             self._advise_alarm.within(0)
 
     def _advise(self) -> None:
-        self._allocator.agreement.advise(self._layers)
+        self._allocator.pooling.advise(self._layers)
         self._allocator.wake()

@@ -1,11 +1,8 @@
-"""Stewards whose zones share streams pool their problems in still air, and all solve the same one.
+"""Stewards whose zones share streams tell each other their problems in still air, and each works out advice from those.
 
 No steward can find the best whole layers alone where large streams cross several zones. So each floods a *bulletin* to
 the others, as a link-state protocol does. It lists the zone's neighbours and, while its air is still, has its part of
 the problem. The pool is the zones that those lists lead to, so the bulletin of a dead steward soon counts for nothing.
-
-A steward that has every part solves the joint problem, and gives its own streams those layers. Until then, or if the
-pool is too large, it bargains. A solution sets only targets, so a stale one cannot overload a group.
 """
 
 import math
@@ -17,12 +14,10 @@ from typing import NamedTuple
 from msgspec import DecodeError, msgpack
 from msgspec.structs import replace
 
-from airfare.protocol.allocation import joint
 from airfare.protocol.allocation.allocator import Allocator
-from airfare.protocol.allocation.fallback import report_failure
+from airfare.protocol.allocation.statement import Statement
 from airfare.protocol.clock import Alarm, Clock
 from airfare.protocol.encoding import Count, Value, encode
-from airfare.protocol.worker import Worker
 from airfare.protocol.zones import constants as c
 from airfare.protocol.zones.advice import Adviser
 from airfare.protocol.zones.courier import PageWriter
@@ -32,7 +27,7 @@ from airfare.protocol.zones.roll import Member
 
 class Bulletin(Value, frozen=True):
     neighbours: tuple[Count, ...]
-    part: joint.Part | None
+    statement: Statement | None
 
 
 _decode = msgpack.Decoder(Bulletin).decode
@@ -56,34 +51,29 @@ class _Border(NamedTuple):
 
 class Pool:
     def __init__(self, zone: int, clock: Clock, allocator: Allocator) -> None:
-        self._zone, self._clock, self._allocator = zone, clock, allocator
-        self._agreement = allocator.agreement
+        self._zone, self._clock = zone, clock
+        self._pooling = allocator.pooling
         self._couriers: dict[Member, tuple[Borders, PageWriter]] = {}
         self._borders: dict[int, _Border] = {}  # by zone
         self._issues: dict[int, _Issue] = {}  # the latest of each author, the least recent first
         self._unread: dict[int, dict[int, Page]] = {}  # the pages so far of each author's next
-        self._given: list[joint.Part] = []  # as of the last review, if it had them all
-        self._solution: dict[int, joint.Award] | None = None  # until it has been adopted
-        self._reviewed_at, self._awaited_until = -math.inf, math.inf
-        self._solver = Worker(clock)  # which is not the steward's own, so that no cut waits for it
+        self._reviewed_at = -math.inf
         self._review_alarm = Alarm(clock, lambda: allocator.worker.decide(self._review))
-        self._solve_alarm = Alarm(clock, lambda: self._solver.decide(self._solve))
-        self._adviser = Adviser(clock, allocator, self._solver)
+        self._adviser = Adviser(clock, allocator)
 
     def close(self) -> None:
         self._adviser.close()
         self._review_alarm.cancel()
-        self._solve_alarm.cancel()
-        self._solver.close()
 
     def on_planned(self) -> None:
-        if self._given and self._clock.now < self._agreement.still_at:
-            self._give([])
-            self._review_soon()
-        elif self._borders:
-            own = self._issues.get(self._zone)
-            still_at = -math.inf if own and own.bulletin.part else self._agreement.still_at
+        if self._borders:
+            still_at = -math.inf if self._has_stated else self._pooling.still_at
             self._review_alarm.by(max(still_at, self._reviewed_at + c.RESTATE_S, self._clock.now))
+
+    @property
+    def _has_stated(self) -> bool:
+        own = self._issues.get(self._zone)
+        return own is not None and own.bulletin.statement is not None
 
     def on_borders(self, member: Member, borders: Borders | None) -> None:
         old = self._couriers.pop(member, None)
@@ -128,51 +118,30 @@ class Pool:
 
     def _review(self) -> None:
         self._reviewed_at = self._clock.now
-        still_at, own = self._agreement.still_at, self._issues.get(self._zone)
+        still_at = self._pooling.still_at
         is_still = self._clock.now >= still_at
         if not is_still and self._borders:
             self._review_alarm.by(still_at)
-        takes_part = is_still and bool(self._borders) and bool(self._issues or self._agreement.is_needed)
-        if not (takes_part or (own and own.bulletin.part)):
+        takes_part = is_still and bool(self._borders) and bool(self._issues or self._pooling.is_needed)
+        if not (takes_part or self._has_stated):
             return
         zones = self._zones()
-        self._publish(self._own_part() if takes_part else None)
+        self._publish(self._pooling.statement() if takes_part else None)
         self._pass_on(zones)
-        parts = [part for zone in sorted(zones) if (issue := self._issues.get(zone)) and (part := issue.bulletin.part)]
-        if len(zones) > c.MAX_POOL_ZONES or not all(part.statement.binds for part in parts):
-            self._give([])
-        elif len(parts) == len(zones):
-            self._awaited_until = math.inf
-            self._give(parts)
-        elif not self._awaits_a_successor(zones, parts):
-            self._give([])
-        self._adviser.consider(parts if takes_part and self._agreement.needs_advice and not self._given else [])
-
-    def _awaits_a_successor(self, zones: list[int], parts: list[joint.Part]) -> bool:
-        """A solution stands for a while if all that is missing is the first bulletin of a new steward."""
-        if not self._given or len(parts) < sum(zone in self._issues for zone in zones):
-            return False
-        self._awaited_until = min(self._awaited_until, self._clock.now + c.FIRST_BULLETIN_S)
-        if is_awaited := self._clock.now < self._awaited_until:
-            self._review_alarm.by(self._awaited_until)
-        return is_awaited
-
-    def _own_part(self) -> joint.Part | None:
-        """Layers that were never agreed are only a hint, so a change in them alone is not worth a bulletin."""
-        own, new = self._issues.get(self._zone), self._agreement.part()
-        old = own.bulletin.part if own else None
-        return old if old and new and not new.is_agreed and new.statement == old.statement else new
+        bulletins = [self._issues[zone].bulletin for zone in sorted(zones) if zone in self._issues]
+        statements = [bulletin.statement for bulletin in bulletins if bulletin.statement]
+        self._adviser.consider(statements if takes_part and self._pooling.needs_advice else [])
 
     def _zones(self) -> list[int]:
-        """Returns the pool's zones, nearest first. Of a pool that is too large, it returns enough to show that."""
+        """Returns the pool's zones, nearest first, up to about `MAX_POOL_ZONES`."""
         zones = [self._zone, *self._borders]
         for zone in zones:
             if len(zones) <= c.MAX_POOL_ZONES and zone != self._zone and (issue := self._issues.get(zone)):
                 zones += [each for each in issue.bulletin.neighbours[: c.MAX_POOL_ZONES] if each not in zones]
         return zones
 
-    def _publish(self, part: joint.Part | None) -> None:
-        own, bulletin = self._issues.get(self._zone), Bulletin(tuple(self._borders)[: c.MAX_POOL_ZONES], part)
+    def _publish(self, statement: Statement | None) -> None:
+        own, bulletin = self._issues.get(self._zone), Bulletin(tuple(self._borders)[: c.MAX_POOL_ZONES], statement)
         if not (own and own.bulletin == bulletin):
             version = own.version + 1 if own else 1
             pages = list(_pages_of(bulletin, self._zone, version))
@@ -196,28 +165,6 @@ class Pool:
             for border in self._borders.values():
                 border.versions.pop(author, None)
 
-    def _give(self, parts: list[joint.Part]) -> None:
-        """The last solution stands while the next is worked out, and ends as soon as a part is missing."""
-        solution, self._solution = self._solution, None
-        if parts != self._given:
-            self._given, solution = parts, None if parts else {}
-            self._solve_alarm.within(0)
-        if solution is not None:
-            self._agreement.adopt(solution)
-            self._allocator.wake()
-            self._review_soon()
-
-    def _solve(self) -> None:
-        if parts := self._given:
-            try:
-                solution = joint.solve(parts)
-            except Exception:
-                report_failure()
-                solution = {}
-            if parts is self._given:
-                self._solution = solution
-                self._review_alarm.within(0)
-
 
 def _pages_of(bulletin: Bulletin, author: int, version: int) -> Iterator[Page]:
     packed = zlib.compress(encode(bulletin))
@@ -227,7 +174,7 @@ def _pages_of(bulletin: Bulletin, author: int, version: int) -> Iterator[Page]:
 
 
 def _read(pages: list[Page]) -> Bulletin:
-    """A bulletin that cannot be read counts as one with no part."""
+    """A bulletin that cannot be read counts as one with no statement."""
     try:
         return _decode(zlib.decompressobj().decompress(b"".join([page.text for page in pages]), c.MAX_BULLETIN_BYTES))
     except (zlib.error, DecodeError):
