@@ -351,6 +351,5 @@ def test_a_slow_steward_preempts_in_time_although_it_must_also_cut_every_other_s
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/the-last-wrong-admissions-and-cuts.md")
 def test_a_steward_on_a_sixtieth_of_a_core_ends_an_overload_of_400_streams_within_2_s():
     assert "overload" not in check(*fade_at_a_slow_steward(400, 3e-5, share_left=0.08))

@@ -246,7 +246,7 @@ class Allocator:
         if self._overloads.note_preemptions(now, [group for path, group in self._preempted.items() if path.kept]):
             self._preempted = shut_out(self._overloads.sinking)
         for path, group in list(self._preempted.items()):
-            if path not in before and path.kept and now < (due := self._may_await_news_until(path, group)):
+            if path not in before and path.kept and now < (due := self._may_await_news_until(now, path, group)):
                 del self._preempted[path]
                 self._alarm.by(due)
         resumed = [path for path in before if path not in self._preempted]
@@ -256,11 +256,13 @@ class Allocator:
         for path in stopped:
             path.obstacle, path.blocked_in, path.cause = Obstacle.PREEMPTED, self._preempted[path], None
             path.preemptions += path not in before
-        if stopped:  # Their rulings go out first, since no guard can preempt by itself.
-            self._zone.changed = dict.fromkeys(stopped) | self._zone.changed
+        self._reports.forget()
+        for path in stopped:  # These go out first. On a slow processor, choosing the others' layers can take seconds.
+            self._sharing.stop(path, is_queueing=self._preempted[path].load.kept > c.QUEUE_LOAD)
+            self._cut(now, path)
         self._aim(resumed + stopped)
 
-    def _may_await_news_until(self, path: Path, group: Group) -> float:
+    def _may_await_news_until(self, now: float, path: Path, group: Group) -> float:
         """Returns how long a preemption can wait for news that may shut out a larger stream of a higher rank instead.
 
         A new steward has yet to hear from some rivals. Any steward hears of a fade from one end of its link first.
@@ -268,9 +270,9 @@ class Allocator:
         """
         slack_s = c.FIRST_CUT_BY_S - path.facts.delay_s
         due = self.inherited_fall_at + slack_s
-        if self._clock.now < due and not (self._has_fallen_again(group) or self._knows_all_rivals_of(path)):
+        if now < due and not (self._has_fallen_again(group) or self._knows_all_rivals_of(path)):
             return due
-        fell_at, heard_by = preemption.one_sided_fade(group, self._clock.now)
+        fell_at, heard_by = preemption.one_sided_fade(group, now)
         began_at = min(fell_at, self._overloads.began_at(group))
         return min(heard_by, began_at + slack_s - path.facts.delay_s)  # which leaves time for a second preemption
 
@@ -332,12 +334,7 @@ class Allocator:
         self._reports.forget()
         for path in changed:
             _include(self._rising, path, path.target > path.facts.reserved and path.facts.is_whole)
-            if (path.target < path.kept and path.ceiling) or path.obstacle is Obstacle.PREEMPTED:
-                path.limit = path.target
-                if path.kept:
-                    self._overloads.note_cut(now, path)
-            if min(path.limit, path.thin_to) < path.kept:
-                self._send(path, min(path.facts.reserved, path.target))
+            self._cut(now, path)
         zone.weigh()
         has_raised_all = self._raise()
         for path in self._while_there_is_time(list(self._unsent)):
@@ -346,6 +343,15 @@ class Allocator:
             self._alarm.within(SLICE_GAP_S)
         zone.weigh()
         self._reports.forget()
+
+    def _cut(self, now: float, path: Path) -> None:
+        """Sends a path's ruling if that takes layers from its sender."""
+        if (path.target < path.kept and path.ceiling) or path.obstacle is Obstacle.PREEMPTED:
+            path.limit = path.target
+            if path.kept:
+                self._overloads.note_cut(now, path)
+        if min(path.limit, path.thin_to) < path.kept:
+            self._send(path, min(path.facts.reserved, path.target))
 
     def _raise(self) -> bool:
         """Sends the raises that the commit rule allows, base layers first. Returns whether it had time for all."""

@@ -214,6 +214,12 @@ class Sharing:
                 self._shortlist = dict.fromkeys(_nearest_the_margin(draft.paths))
                 self._shortlist |= dict.fromkeys(foremost(draft.paths) if draft.is_still else ())
 
+    def stop(self, path: Path, is_queueing: bool) -> None:
+        """Takes all of a preempted path's layers. Where packets queue, relays drop its own until it has stopped."""
+        path.ceiling = path.target = 0
+        if is_queueing and path.kept:
+            path.thin_to = self._thinned[path] = 0
+
     def thin(self, orders: Orders) -> None:
         thinned = thinned_layers(self._zone.clock, orders, self._thinned)
         for path in self._thinned | thinned:
