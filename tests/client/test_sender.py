@@ -130,9 +130,10 @@ def test_a_repeated_start_says_how_long_it_has_waited(monkeypatch):
 
     monkeypatch.setattr(Client, "_try", attempt)
     monkeypatch.setattr("airfare.client.http.monotonic", lambda: next(clock))
+    monkeypatch.setattr("airfare.client.http.time", lambda: 1800000000.5)
     asyncio.run(run())
     assert bodies[1].keys() <= {"to", "ladder", "priority", "weight", "asked_at", "port", "match", "new_name"}
-    assert paths == ["/v1/streams/news?waited_s=0&number=new", "/v1/streams/news?waited_s=7&number=new"]
+    assert paths == [f"/v1/streams/news?waited_s={waited_s}&number=new&clock=1800000000.50" for waited_s in (0, 7)]
 
 
 def test_a_refusal_is_raised_with_its_cause():

@@ -2,6 +2,7 @@ import asyncio
 import json
 import re
 import socket
+import time
 from itertools import pairwise
 from urllib.parse import quote
 
@@ -192,6 +193,15 @@ def test_a_layered_stream_keeps_its_sender_and_another_source_is_another_stream(
     stream = home.call("GET", "/v1/streams/camera")[1]["stream"]
     assert (stream["source"], stream["asked_from"]) == ("10.0.0.1", "127.0.0.1")
     assert home.call("DELETE", "/v1/streams/camera")[0] == 200
+
+
+def test_a_start_is_ranked_by_its_age_if_its_senders_clock_is_wrong(home):
+    assert home.start_stream("dated?clock=nan")[1]["field"] == "clock"
+    before = time.time()
+    assert home.start_stream("dated?clock=1000", asked_at=970)[0] == 200
+    stream = home.call("GET", "/v1/streams/dated")[1]["stream"]
+    assert stream["asked_at"] == 970 and before - 31 < stream["ranked_at"] < time.time() - 29
+    assert home.call("DELETE", "/v1/streams/dated")[0] == 200
 
 
 @pytest.mark.parametrize("waited_s", ["7", "0.5", "1e9"])

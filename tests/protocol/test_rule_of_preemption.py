@@ -118,7 +118,6 @@ def test_a_stream_that_was_preempted_waits_for_a_margin():
     assert rates(lines, "s")[-1].t > 20
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a start is ranked by the clock of its sender or home")
 def test_the_later_of_two_streams_is_preempted_although_its_homes_clock_is_an_hour_behind():
     links = link("ac", ((0, 4), (12, 0.55))), link("bc", 4)
     scenario = mesh(links, start(0, "ac", "earlier"), start(6, "bc", "later"), duration_s=18)

@@ -7,7 +7,7 @@ import struct
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import asynccontextmanager, contextmanager, nullcontext
 from functools import partial
-from time import monotonic
+from time import monotonic, time
 from typing import Self, TypeVar
 from urllib.parse import quote, urlencode
 from weakref import WeakValueDictionary
@@ -113,7 +113,9 @@ class Client:
 
         async def attempt(number: str) -> Reply:
             sender = await self._sender_of(stream)
-            query = _query(waited_s=int(monotonic() - sent_at), asker=asker, **sender, number=number)
+            query = _query(
+                waited_s=int(monotonic() - sent_at), asker=asker, **sender, number=number, clock=f"{time():.2f}"
+            )
             return await self._try("PUT", path + query, Reply, body)
 
         return await self._retry(self._taking_turns_once_busy(self._numbered(attempt)))

@@ -110,7 +110,7 @@ def _gate(config: Config) -> Iterator[Finding]:
 
 def _clock() -> Finding:
     if ctypes.CDLL(None).adjtimex(ctypes.create_string_buffer(512)) == _UNSYNCHRONISED:
-        fact = "it is not synchronised, so streams that start here may be ranked out of turn"
+        fact = "it is not synchronised, so the times in its log may be wrong"
         return Finding(Level.WARN, "clock", fact, "Run an NTP client: timedatectl set-ntp true")
     return Finding(Level.OK, "clock", "synchronised")
 

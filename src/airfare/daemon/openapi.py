@@ -25,6 +25,7 @@ PARAMETERS = {
     "source": "The address from which layered UDP comes, if that is not the machine that asks",
     "from": "The caller's own addresses, between commas, to show that no proxy stands between. In place of `source`",
     "asker": "A random whole number. A stop that gives one stops only a stream whose first start gave the same",
+    "clock": "The Unix time at which this request is sent, by the clock that gave `asked_at`",
     "number": "`new`, or the two parts of the number in the last answer, as in `3,41`",
     "redirect": "`true` in the URL of a redirect, so that any later number comes by a redirect too",
     "version": "The last version that the sender has applied, as in `3,41`",

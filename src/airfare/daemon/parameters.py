@@ -30,6 +30,7 @@ class _Parameters(msgspec.Struct):
     version: Version | None = None
     asker: Count | None = None
     waited_s: Waited = 0
+    clock: Annotated[float, Meta(ge=-1e12, le=1e12)] | None = None
     receipt: Receipt | None = None
 
 
@@ -130,6 +131,14 @@ def waited_s_of(request: web.Request) -> float:
     except ValueError as error:
         raise BadRequest("a wait is a number of seconds, as in ?waited_s=7", "waited_s") from error
     return waited_s
+
+
+def clock_of(request: web.Request) -> float | None:
+    try:
+        clock: float | None = _convert(request.query.get("clock"), "clock")
+    except ValueError as error:
+        raise BadRequest("a clock is the sender's Unix time, as in ?clock=1800000000.5", "clock") from error
+    return clock
 
 
 def receipt_of(request: web.Request) -> str | None:

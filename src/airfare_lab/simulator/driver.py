@@ -161,7 +161,7 @@ class Sender:
         if (asking := self._asking) and connection == self._connection:
             index, request = asking
             if isinstance(request, Start):
-                request = replace(request, waited_s=self._home.t - self._asked_at)
+                request = replace(request, waited_s=self._home.t - self._asked_at, sender_time=self._home.wall_time)
             if isinstance(request, Start) and request.number != NEW_NUMBER and self._chance(self._habits.hang_ups):
                 self._ask_impatiently(connection, index, request)
             else:

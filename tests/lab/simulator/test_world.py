@@ -92,7 +92,8 @@ def test_unavailable_is_retried_with_the_first_wall_time_and_never_logged():
     simulation.relay("a").unavailable = 2
     assert [line.result for line in only(simulation.finish(), record.Reply)] == ["ok"]
     requests = simulation.relay("a").requests
-    assert [replace(each, waited_s=0) for each in requests] == [requests[0]] * 3
+    assert [replace(each, waited_s=0, sender_time=requests[0].sender_time) for each in requests] == [requests[0]] * 3
+    assert [each.sender_time - each.stream.asked_at for each in requests] == pytest.approx([0, 3600.1, 3600.2])
     assert [each.waited_s for each in requests] == pytest.approx([0, 0.1, 0.2])
 
 

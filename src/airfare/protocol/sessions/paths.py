@@ -28,7 +28,7 @@ def _slopes_per_mbps(ladder: Ladder, weight: float) -> tuple[int, ...]:
 def terms_of(home: str, stream: Stream) -> Terms:
     rates = rates_of(stream.ladder)
     per_mbps = _slopes_per_mbps(stream.ladder, stream.weight)
-    terms = home, stream.name, stream.to, stream.port, stream.priority, stream.asked_at, rates, per_mbps
+    terms = home, stream.name, stream.to, stream.port, stream.priority, stream.seniority, rates, per_mbps
     borrows, ends_early = stream.borrows is not Borrowing.NEVER, stream.match is not None and stream.match.ends_early
     return Terms(*terms, borrows=borrows, packets=pack(stream.packets), ends_early=ends_early)
 
@@ -52,6 +52,7 @@ class Paths:
 
     def new_terms(self, terms: Terms, session: Session, waited_s: int | None) -> Terms:
         """Returns the terms for a stream's next path. `waited_s` is None if the stream may be owed a seat."""
+        self.peers.mesh_time.reach(terms.asked_at)  # After a power cut, every clock may have gone back.
         epoch, count = self._next_serial()
         unfollowed = session.phase is SessionPhase.UNFOLLOWED
         path_id = epoch % HALF * HALF + count % HALF
