@@ -101,7 +101,7 @@ class RemoteMailbox:
         self._feed = Feed(Topic.MAIL, self._on_change, LETTER_ROOM)
         self._mirror = Mirror()
         self._acked, self._sent_at = 0, -math.inf
-        self._awaited: float = math.inf  # the position for which a receipt is awaited
+        self._awaited: dict[int, float] = {}  # the positions for which receipts are awaited, and when each is due
         self._remark = Remark.NONE
         self._alarm = VitalAlarm(clock, self._send)
         self._gap_alarm = Alarm(clock, self._report_gap)
@@ -113,8 +113,8 @@ class RemoteMailbox:
         return self._mirror.exact
 
     @property
-    def awaits_receipt(self) -> bool:
-        return self._awaited < math.inf
+    def receipt_due(self) -> float:
+        return min(self._awaited.values(), default=math.inf)
 
     def put(self, entry: MailEntry, urgency: Urgency) -> None:
         self._feed.put(entry, urgency)
@@ -126,8 +126,8 @@ class RemoteMailbox:
         self.read, self._is_closed = _ignore, True
         self._gap_alarm.cancel()
 
-    def ask_for_receipt(self) -> None:
-        self._awaited = min(self._awaited, self._feed.head)
+    def ask_for_receipt(self, due: float) -> None:
+        self._awaited[self._feed.head] = min(self._awaited.get(self._feed.head, due), due)
         self._send_now(Remark.SEND_A_RECEIPT)
 
     def send_again(self) -> None:
@@ -147,8 +147,8 @@ class RemoteMailbox:
             return
         self.heard_at = self.used_at = self._clock.now
         self._acked = max(self._acked, min(letter.have, self._feed.head))
-        if self._acked >= self._awaited:
-            self._awaited = math.inf
+        if self._awaited:
+            self._awaited = {position: due for position, due in self._awaited.items() if position > self._acked}
         if letter.remark is Remark.SEND_AGAIN:
             self._feed.rewind(self._acked, Urgency.PROMPT)
         if letter.remark:

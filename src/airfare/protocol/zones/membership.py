@@ -142,8 +142,9 @@ class Membership:
     def expect_receipt(self, patience_s: float) -> None:
         """Doubts the steward unless it confirms our mail so far within a round trip and this much more."""
         if self._remote and not self.is_doubted:
-            self._remote.ask_for_receipt()
-            self._overdue.within(self._remote.round_trip_s + patience_s + self._peers.loss_allowance_s)
+            wait_s = self._remote.round_trip_s + patience_s + self._peers.loss_allowance_s
+            self._remote.ask_for_receipt(self._clock.now + wait_s)
+            self._overdue.within(wait_s)
 
     # Flows
 
@@ -250,8 +251,9 @@ class Membership:
 
     def _review_doubt(self) -> None:
         assert self._remote
-        if not self._remote.awaits_receipt:
+        if (due := self._remote.receipt_due) > self._clock.now:
             self._overdue.cancel()
+            self._overdue.by(due)
             if self.is_doubted:
                 self.is_doubted = False
                 self._listener.review_soon()
