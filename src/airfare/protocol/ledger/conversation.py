@@ -21,14 +21,18 @@ from airfare.protocol.transport.peer import Peer
 
 
 class Conversation:
-    def __init__(self, peer: Peer, own_epoch: int, book: Streams, resume: Callable[[], None]) -> None:
-        """`resume` must call `read`."""
+    def __init__(
+        self, peer: Peer, own_epoch: int, book: Streams, fetched: set[RowBucket], resume: Callable[[], None]
+    ) -> None:
+        """All conversations share `fetched`, the buckets that one has asked for whole. `resume` must call `read`."""
+        self._fetched = fetched
         self.peer, self._book, self._facts = peer, book, book.facts
         self.replica: Replica | None = None  # until the home has learned all that it has
         self.is_failing = False
         self.gets_all = False  # whether it has been sent every fact so far
         self._held: Held | None = None
         self._unread: list[RowBucket] = []  # the listed buckets in which it may have rows that the home lacks
+        self._put_off: list[RowBucket] = []  # the same, but another neighbour is probably about to send them
         self._wanted: deque[int] = deque()  # the number of rows in each unanswered `Wanted`
         # What it is known to have, or to have been sent.
         self._digests: dict[Bucket, int] = {}
@@ -64,14 +68,13 @@ class Conversation:
                 self._listed[message.bucket] = message.digests
             elif isinstance(message, Held) and self._held is None:
                 self._held, self._digests = message, message.digests
-                # Each neighbour is asked in another order, so that an empty disk gets most rows only once.
-                self._unread = sorted(self._listed, key=lambda bucket: hash((self.peer.tag, bucket)))
+                self._unread = list(self._listed)
             elif isinstance(message, Sent) and self._wanted:
                 self._wanted.popleft()
         if pipe.received // (WINDOW // 4) > windows:
             pipe.confirm(pipe.received)
         self._ask_for_rows()
-        if self._held and not (self.replica or self._unread or self._wanted or pipe.is_broken):
+        if self._held and not (self.replica or self._unread or self._put_off or self._wanted or pipe.is_broken):
             self.replica = Replica(self.peer.name, self._held.copy)
             book.on_report(self.replica, self._held.current)
         progress = pipe.progress
@@ -80,18 +83,25 @@ class Conversation:
             book.on_held(self.replica, self._sent.popleft()[1])
 
     def _ask_for_rows(self) -> None:
+        """An empty disk gets most rows only once, since each neighbour is first asked for what no other has been."""
         facts, work = self._facts, 0
-        while self._unread and sum(self._wanted) < WANTED_ROWS:
+        while (self._unread and sum(self._wanted) < WANTED_ROWS) or (self._put_off and not self._wanted):
             if self._pipe.must_pause(work):
                 self._pipe.resume_soon()
                 return
-            bucket = self._unread.pop()
-            if facts.digests.get(bucket) != self._digests.get(bucket):
-                run, differing = bucket[0], self._listed[bucket].items() - facts.row_digests(bucket).items()
-                if places := sorted(place for place, _ in differing if not facts.is_gone((run, place))):
-                    self._pipe.send([encode(Wanted(run, places))])
-                    self._wanted.append(len(places))
-                work += BUCKET_ROWS
+            is_first_look, bucket = bool(self._unread), (self._unread or self._put_off).pop()
+            if facts.digests.get(bucket) == self._digests.get(bucket):
+                continue
+            if is_first_look and bucket not in facts.digests:
+                if bucket in self._fetched:
+                    self._put_off.append(bucket)
+                    continue
+                self._fetched.add(bucket)
+            run, differing = bucket[0], self._listed[bucket].items() - facts.row_digests(bucket).items()
+            if places := sorted(place for place, _ in differing if not facts.is_gone((run, place))):
+                self._pipe.send([encode(Wanted(run, places))])
+                self._wanted.append(len(places))
+            work += BUCKET_ROWS
 
     # To the neighbour
 
