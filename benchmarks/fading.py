@@ -1,4 +1,7 @@
-"""Links whose capacity wanders. As a program, it is an emulated relay on such links: `CONFIG BEGAN_AT SPREAD`."""
+"""Links whose capacity wanders. As a program, it is an emulated relay on such links.
+
+Its arguments are `CONFIG BEGAN_AT SPREAD [--trust-disk]`.
+"""
 
 import math
 import sys
@@ -47,12 +50,12 @@ class FadingAir(emulated.FixedAir):
         return replace(still, links=links), min(fade.changes_at for fade in self._fades.values()) - now
 
 
-def run_relay(config_file: str, began_at: str, spread: str) -> None:
+def run_relay(config_file: str, began_at: str, spread: str, *flags: str) -> None:
     if float(spread):
         vars(emulated)["FixedAir"] = partial(FadingAir, float(began_at), float(spread))
     from airfare.daemon import config, main  # only now, so that it finds the fading air
 
-    main.run_relay(config.load_config(Path(config_file)), trust_disk=True)
+    main.run_relay(config.load_config(Path(config_file)), trust_disk="--trust-disk" in flags)
 
 
 if __name__ == "__main__":

@@ -4,16 +4,17 @@ import asyncio
 import json
 import os
 import secrets
+import signal
 import sys
 import time
-from contextlib import ExitStack
+from contextlib import AbstractContextManager, ExitStack, nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 
 from airfare.cli.relay import FRUGAL
 from airfare.model.stream import Match
 from airfare_lab.harness.namespace import Namespace
-from airfare_lab.harness.processes import running
+from airfare_lab.harness.processes import Process, running
 from benchmarks.fading import Fade
 
 GATEWAY = "gateway"
@@ -35,6 +36,8 @@ class Villages:
     def __init__(self, layout: Layout, folder: Path, stack: ExitStack) -> None:
         self.layout, self._folder, self._stack = layout, folder, stack
         self.pids: dict[str, int] = {}
+        self._processes: dict[str, Process] = {}
+        self._commands: dict[str, list[object]] = {}
         self._began_at = time.time()
         self._cores = sorted(os.sched_getaffinity(0))
         self._links = [
@@ -42,11 +45,10 @@ class Villages:
             for n, mbps in enumerate(layout.mbps)
             for ends in ((GATEWAY, f"hub{n}"), (f"hub{n}", f"roof{n}"))
         ]
-        self._names = [GATEWAY, *(far for (_, far), _ in self._links)]
+        self.names = [GATEWAY, *(far for (_, far), _ in self._links)]
         (folder / "mesh.key").touch(0o600)
         (folder / "mesh.key").write_text(secrets.token_hex(32))
         self._start_relays()
-        os.sched_setaffinity(0, self._cores[1:])
 
     def viewer(self, village: int, number: int) -> tuple[str, Match | None]:
         """Returns the destination of a stream, and what picks out its packets."""
@@ -55,8 +57,28 @@ class Villages:
     async def fade(self) -> None:
         """Emulated relays fade their own links."""
 
+    async def kill(self, name: str, how: signal.Signals = signal.SIGKILL) -> None:
+        self._processes[name].send_signal(how)
+        while self._processes[name].poll() is None:
+            await asyncio.sleep(0.01)
+
+    async def restart(self, name: str) -> None:
+        """Returns once its API listens."""
+        with (self._folder / f"{name}.log").open() as log:
+            log.seek(0, os.SEEK_END)
+            self._run(name, self._commands[name])
+            while " is up," not in log.read():
+                assert self._processes[name].poll() is None, f"{name} has ended by itself"
+                await asyncio.sleep(0.02)
+
+    def data_dir(self, name: str) -> Path:
+        return self._folder / name
+
+    def _network_of(self, name: str) -> AbstractContextManager[None]:
+        return nullcontext()
+
     def _start_relays(self) -> None:
-        ports, hop_ms = {name: self.layout.port + n for n, name in enumerate(self._names)}, self.layout.hop_ms
+        ports, hop_ms = {name: self.layout.port + n for n, name in enumerate(self.names)}, self.layout.hop_ms
         radios = {
             name: [f'kind = "emulated"\nport = {port}\nhop_delay_ms = {hop_ms}\njitter_ms = {hop_ms / 7}\nloss = 0.01']
             for name, port in ports.items()
@@ -76,10 +98,16 @@ class Villages:
         head = f'name = "{name}"\nkey_file = "mesh.key"\ndata_dir = "{name}"\n[api]\nport = {port}\n[radio]'
         config.write_text("\n".join([head, *radio]))
         module = self.layout.gateway_module if is_gateway else "benchmarks.fading"
-        command = [sys.executable, "-m", module, config, self._began_at, fade]
-        os.sched_setaffinity(0, self._cores[:1] if is_gateway else self._cores[1:])  # which the relay inherits
-        relay = running(command, config.with_suffix(".log"), own_session=False, env=os.environ | FRUGAL)
-        self.pids[name] = self._stack.enter_context(relay).pid
+        self._commands[name] = [sys.executable, "-m", module, config, self._began_at, fade]
+        self._run(name, [*self._commands[name], "--trust-disk"])
+
+    def _run(self, name: str, command: list[object]) -> None:
+        os.sched_setaffinity(0, self._cores[:1] if name == GATEWAY else self._cores[1:])  # which the relay inherits
+        with self._network_of(name):
+            relay = running(command, self._folder / f"{name}.log", own_session=False, env=os.environ | FRUGAL)
+            self._processes[name] = self._stack.enter_context(relay)
+        self.pids[name] = self._processes[name].pid
+        os.sched_setaffinity(0, self._cores[1:])
 
 
 class LinuxVillages(Villages):
@@ -101,9 +129,12 @@ class LinuxVillages(Villages):
         draft.write_text(f"{self._links[link][1] * factor:.1f}")
         return draft.replace(self._folder / f"capacity{link}")
 
+    def _network_of(self, name: str) -> AbstractContextManager[None]:
+        return self._spaces[name].entered()
+
     def _start_relays(self) -> None:
-        spaces = {name: Namespace() for name in self._names}
-        radios = {name: [f'kind = "linux"\nport = {self.layout.port}'] for name in self._names}
+        spaces = self._spaces = {name: Namespace() for name in self.names}
+        radios = {name: [f'kind = "linux"\nport = {self.layout.port}'] for name in self.names}
         for space in spaces.values():
             self._stack.callback(space.close)
             space.set("ipv4/ip_forward", 1)
@@ -120,7 +151,6 @@ class LinuxVillages(Villages):
             roof = spaces[f"roof{n}"]
             roof.join("lan0", roof, "lan1")
             roof.run(f"ip addr add 10.{100 + n}.0.1/16 dev lan0")
-        for name, space in spaces.items():
-            with space.entered():
-                self._start_relay(name, self.layout.port, radios[name], 0)
+        for name in spaces:
+            self._start_relay(name, self.layout.port, radios[name], 0)
         self._stack.enter_context(spaces[GATEWAY].entered())
