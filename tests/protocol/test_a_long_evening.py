@@ -1,7 +1,6 @@
 """`benchmarks/evening.py` in the simulator: a tenth of its traffic, on a gateway with a sixth of a server's core."""
 
 import math
-from itertools import count, takewhile
 from random import Random
 
 import pytest
@@ -46,7 +45,7 @@ FAULTS = {
 def viewers(until):
     """Villages differ in size by Zipf's law, and a few viewers stay far longer than most."""
     random, t = Random(1), 0.0
-    for number in takewhile(lambda _: t < until, count()):
+    for number in range(2 * ARRIVALS_PER_S * until):
         t += random.expovariate(ARRIVALS_PER_S)
         (roof,) = random.choices(ROOFS, [1 / rank for rank in range(1, 9)])
         name, stay_s = f"s{number}", random.lognormvariate(math.log(MEAN_STAY_S) - 0.5, 1)
