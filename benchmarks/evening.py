@@ -8,7 +8,9 @@ It needs root, nft, five cores and 20 minutes. By then the gateway remembers ten
 older ones. Villages differ in size by Zipf's law, and a few viewers stay far longer than most. All base layers fit.
 
 It prints one line of JSON for each fault. Waits count from when the route was whole again, which is when the APIs of
-its relays listened. It exits with 1 if any wait took over the promised 10 s, if a stream stalled or a start was refused
+its relays listened. A start lasts until its first active grant.
+
+It exits with 1 if any wait took over the promised 10 s, if a stream stalled or a start was refused
 on a whole route, if an answer was wrong, or if the gateway took over 250 MB.
 """
 
@@ -81,37 +83,33 @@ class Evening:
 
     async def _watch(self, number: int, village: int, stay_s: float) -> None:
         name, route = f"viewer-{number}", (GATEWAY, f"hub{village}", f"roof{village}")
-        stalls: list[Wait] = []
+        unserved = [start := self._begin("start", route)]  # or a later stall, until the next active grant
 
         def on_grant(grant: Grant) -> None:
             is_active = grant.state is State.ACTIVE
             self.wrong["a rate is no layer"] += grant.kbps not in (RATES if is_active else (0,))
             self.wrong["a cap is exceeded"] += grant.kbps > self.watching.get(name, math.inf)
             self.wrong["a stream has ended unasked"] += grant.state.final and name in self.watching
-            if stalls and is_active:
-                stalls.pop().ended_at = time.monotonic()
-            elif not (stalls or is_active) and name in self.watching:
-                stalls.append(self._begin("stall", route, is_setback=True))
+            if unserved and is_active:
+                unserved.pop().ended_at = time.monotonic()
+            elif not (unserved or is_active) and name in self.watching:
+                unserved.append(self._begin("stall", route, is_setback=True))
 
         to, match = self._mesh.viewer(village, number)
         stream = Stream(name, to, self._random.choice(self._ladders), time.time(), match=match)
         async with Sender(self._client, name, on_grant) as sender:
-            start = self._begin("start", route)
-            start.is_setback = (await sender.start(stream, new_name=True)).result is not Result.OK
-            start.ended_at = time.monotonic()
-            if start.is_setback:
+            if (await sender.start(stream, new_name=True)).result is not Result.OK:
+                start.is_setback, start.ended_at = True, time.monotonic()
                 return
             self.watching[name] = math.inf
-            if sender.grant:
-                on_grant(sender.grant)
             await asyncio.sleep(stay_s / 2)
             if self._random.random() < CAPPING:
                 await self._change("cap", sender.cap(kbps := self._random.choice(RATES)))
                 self.watching[name] = kbps
             await asyncio.sleep(stay_s / 2)
             del self.watching[name]
-            for stall in stalls:
-                stall.ended_at = time.monotonic()
+            for wait in unserved:
+                wait.ended_at = time.monotonic()
             await self._change("stop", sender.stop())
             self._stopped.add(name)
 
@@ -180,7 +178,7 @@ def parse_options() -> argparse.Namespace:
     option("--rate", type=float, default=40, help="arrivals a second")
     option("--age", type=float, default=660, help="seconds before the first fault")
     option("--after", type=float, default=25, help="seconds from the end of one fault to the next")
-    option("--villages", type=int, default=8, help="at least four")
+    option("--villages", type=int, default=8, help="`four_hubs_off` needs four")
     option("--hop-ms", type=float, default=10, help="the delay of an emulated link")
     option("--fade", type=float, default=0.044, help="a link's usual change in a second; 0 for still air")
     option("--port", type=int, default=23_000, help="the first of 2 * villages + 1")

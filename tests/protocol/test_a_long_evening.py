@@ -45,7 +45,7 @@ FAULTS = {
 def viewers(until):
     """Villages differ in size by Zipf's law, and a few viewers stay far longer than most."""
     random, t = Random(1), 0.0
-    for number in range(2 * ARRIVALS_PER_S * until):
+    for number in range(round(2 * ARRIVALS_PER_S * until)):
         t += random.expovariate(ARRIVALS_PER_S)
         (roof,) = random.choices(ROOFS, [1 / rank for rank in range(1, 9)])
         name, stay_s = f"s{number}", random.lognormvariate(math.log(MEAN_STAY_S) - 0.5, 1)
