@@ -58,6 +58,7 @@ On three shared cores, with `tests/radio/linux/arrival/test_watch.py -rP`. Each 
 | an early drop after a home that observes | 1.7 | never |
 | `rp_filter` | 1.6 | never |
 | a former MAC address | 1.8 | never, and lost for about 40 s |
+| a gap that drops the large packets of TCP | 5.4 | never |
 | a viewer that has left its LAN | 7.1 | never |
 | a silent drop deep in a tail | 10.2 | never |
 

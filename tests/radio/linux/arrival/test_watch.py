@@ -8,8 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from airfare.client import Sender
-from airfare.model.stream import State
-from tests.radio.linux.plain.chains import chain, household, start_relays, stays
+from airfare.model.stream import Match, State, Stream
+from tests.radio.linux.plain.chains import chain, download, household, start_relays, stays
 from tests.radio.linux.roofs import LADDER, PATIENCE_S, PORT, start, stream, udp_socket, wall
 from tests.radio.linux.traffic import until
 
@@ -49,6 +49,11 @@ def test_a_stream_stalls_for_as_long_as_a_firewall_on_its_path_drops_its_packets
             await until(lambda: sender.grant.state is State.ACTIVE, "it to resume", PATIENCE_S)
 
     roofs.play("a", story)
+
+
+def has_a_dead_end(sender):
+    """A busy machine can stall a stream too, but not for that cause."""
+    return bool((cause := sender.grant.cause) and cause.dead_end)
 
 
 class Row:
@@ -92,8 +97,7 @@ class Row:
         print(f"it stalled after {time.monotonic() - began:.1f} s")
 
     async def is_never_lost(self, seconds):
-        """A busy machine can stall a stream too, but not for a dead end."""
-        await stays(lambda: not ((cause := self.sender.grant.cause) and cause.dead_end), seconds)
+        await stays(lambda: not has_a_dead_end(self.sender), seconds)
 
 
 @pytest.mark.parametrize(("relays", "observer"), [("ABC", "b"), ("AbC", None)], ids=["an observer", "a plain router"])
@@ -105,6 +109,28 @@ def test_a_stream_that_is_dropped_between_two_relays_that_count_stalls_at_the_se
         await row.arrives()
 
     (row := Row(roofs, relays, observer)).play(story)
+
+
+def test_a_tcp_stream_runs_on_while_it_arrives_and_stalls_when_a_gap_drops_its_large_packets(roofs):
+    chain(roofs, "AbC")
+    viewer, address = household(roofs, "abc", 7)
+    start_relays(roofs, "AbC")
+
+    async def story(client):
+        async with Sender(client, "film") as sender:
+            await start(sender, Stream("film", address, LADDER, 0, match=Match(protocol="tcp", destination_port=443)))
+            running = download(roofs, viewer, address)
+            await stays(lambda: not has_a_dead_end(sender), 4)
+            wall(roofs["b"].namespace, "forward priority 0", "tcp dport 443 meta length > 1000 drop")
+            began = time.monotonic()
+            await until(lambda: has_a_dead_end(sender), "the stall", PATIENCE_S)
+            print(f"it stalled after {time.monotonic() - began:.1f} s")
+            assert (sender.grant.state, sender.grant.cause.relay) == (State.STALLED, "c")
+            roofs["b"].namespace.run("nft delete table inet wall")
+            before = running.received
+            await until(lambda: running.received > before and sender.grant.kbps, "it to resume", PATIENCE_S)
+
+    roofs.play("a", story)
 
 
 def test_a_stream_that_is_dropped_early_after_a_home_that_only_observes_stalls(roofs):
