@@ -21,7 +21,7 @@ from airfare.protocol.zones.routes import Zone
 from airfare_lab.scenario import Scenario
 from airfare_lab.simulator import Simulation
 
-CLOCKS = ("DARK_BASES_S", "DARK_LAYERS_S", "CHECK_S", "PRESSED_CHECK_S")
+CLOCKS = ("DARK_BASES_S", "DEAD_S", "CHECK_S", "PRESSED_CHECK_S")
 OBEY_WITHIN_S = 0.2
 
 

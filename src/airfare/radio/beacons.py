@@ -13,9 +13,9 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from airfare.protocol.ports import Link, Survey
+from airfare.protocol.ports import ALIVE_S, Link, Survey
 from airfare.radio.discovery import HEARING_S
-from airfare.radio.neighbourhood import ALIVE_S, LOST_LINK_S
+from airfare.radio.neighbourhood import LOST_LINK_S
 
 AGES_S = ALIVE_S, HEARING_S, HEARING_S + LOST_LINK_S
 """The ages of a neighbour's last beacon at which the survey changes."""

@@ -40,6 +40,5 @@ def test_a_home_with_an_old_disk_saves_a_cap_although_one_of_its_two_neighbours_
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/a-start-waits-for-a-dead-relays-seats.md")
 def test_a_start_is_answered_although_it_needs_the_seats_of_streams_from_beyond_a_dead_relay():
     assert not play(72003409).broken

@@ -56,9 +56,3 @@ def test_an_open_bug_is_mended(path):
         pytest.fail(f"more than the known bug: {found}")
     assert not found
     assert not any(play(path, seed) for seed in range(1, 9))  # Otherwise its own seed has only missed the bug.
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize("path", cases("open/optimum/*start*wait*.json"))
-def test_utility_dips_for_under_2_s_before_a_start_that_has_waited_is_answered(path):
-    assert all(re.search(r", [01]\.\d s before a start is answered", what) for what in play(path)["optimum"])

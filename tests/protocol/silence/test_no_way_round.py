@@ -200,11 +200,11 @@ def beside_a_dead_relay(*events, **more):
     return play(["ab"], (), (0, 25), Crash(5, "b"), *events, start(6, "hA"), links=links, **more)
 
 
-def test_a_start_is_admitted_within_50_s_beside_a_neighbour_that_stays_dead():
+def test_a_start_is_admitted_within_30_s_beside_a_neighbour_that_stays_dead():
     broken, lines = beside_a_dead_relay(start(60, "aA", "next", "200"), duration_s=70)
     assert broken == {"answer"}
     assert [reply.result for reply in replies(lines)] == ["ok", "ok"]
-    assert 45 < admitted_at(lines, "s") < 56
+    assert 28 < admitted_at(lines, "s") < 36
     assert admitted_at(lines, "next") < 63
 
 
@@ -226,8 +226,8 @@ def test_a_start_that_waits_beside_a_dead_neighbour_costs_no_running_stream_a_la
     links = link("hx", 4.5, channel=2), link("xy", channel=3), link("ya", channel=4), "aA", "bB"
     events = Crash(5, "b"), start(0, "hx", "running", "news"), start(6, "hA")
     _, lines = play(["ab"], (), (0, 45), *events, links=links)
-    assert admitted_at(lines, "s") > 45
-    assert [rate.kbps for rate in rates(lines, "running") if 20 < rate.t < 45] == []
+    assert admitted_at(lines, "s") > 30
+    assert [rate.kbps for rate in rates(lines, "running") if 15 < rate.t < 30] == []
 
 
 def test_a_start_overloads_no_group_beside_a_silent_rivals_upper_layers():

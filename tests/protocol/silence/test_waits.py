@@ -41,10 +41,10 @@ def test_a_start_beside_an_unheard_relay_with_a_way_round_has_the_right_answer_w
 
 @AFTER
 @pytest.mark.parametrize("kbps", ["100", "600"])
-def test_a_start_beside_a_dead_relay_with_no_way_round_is_admitted_within_45_s(kbps, after_s):
+def test_a_start_beside_a_dead_relay_with_no_way_round_is_admitted_within_27_s(kbps, after_s):
     broken, result, took_s = answer(15 + after_s, kbps, Crash(15, "b"), links=(), duration_s=85)
     assert (broken - {"answer"}, result) == (set(), "ok")
-    assert took_s < 45
+    assert took_s < 27
 
 
 @pytest.mark.parametrize("kbps", ["100", "600", "800"])

@@ -241,7 +241,7 @@ class Allocator:
         self._preempt_at = now + c.GAP_PER_PATH_S * len(self._zone.paths) - c.SOON_S
         before = self._preempted
         overdue = self._pending_starts.overdue(now, self._zone.groups, self._alarm.by)
-        shut_out = partial(preemption.shut_out, now, self._zone.groups, before, self._listener.heard_at, overdue)
+        shut_out = partial(preemption.shut_out, now, self._zone.groups, before, self._heard_at, overdue)
         self._preempted = shut_out(self._overloads.sinking)
         if self._overloads.note_preemptions(now, [group for path, group in self._preempted.items() if path.kept]):
             self._preempted = shut_out(self._overloads.sinking)
@@ -261,6 +261,11 @@ class Allocator:
             self._sharing.stop(path, is_queueing=self._preempted[path].load.kept > c.QUEUE_LOAD)
             self._cut(now, path)
         self._aim(resumed + stopped)
+
+    def _heard_at(self, link: LinkFacts) -> float:
+        """A preemption waits for a time or for this guard's next letter, and neither causes a plan by itself."""
+        self._alarm.within(c.TICK_S)
+        return self._listener.heard_at(link)
 
     def _may_await_news_until(self, now: float, path: Path, group: Group) -> float:
         """Returns how long a preemption can wait for news that may shut out a larger stream of a higher rank instead.

@@ -111,8 +111,9 @@ class HeadEnd:
         if self._lease and self._has_only_lost_its_lease:
             return max(self._lease.ends_at + BREAK_STANDS_S, last_moment)
         cause = self.block.cause
-        may_be_silence = cause is not None and cause.next_hop is not None
-        return max(self.blocked_at + BREAK_STANDS_S, last_moment) if may_be_silence else self.blocked_at
+        if cause is None or cause.next_hop is None:
+            return self.blocked_at
+        return max(self.blocked_at + (BREAK_STANDS_S if cause.why is Why.UNREACHABLE else 0), last_moment)
 
     @property
     def may_leave_a_seat(self) -> bool:

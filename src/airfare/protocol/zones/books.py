@@ -33,6 +33,7 @@ class _Entry:
     held: int  # the bound on the sender while no lead lists the claim
     claimed_at: float  # as in `PathFacts`
     held_after: int = -1  # if a tenure has left that bound, only an answer to a later permit than this replaces it
+    is_freed: bool = False  # its member has been given up, and its airtime with it
     is_void: bool = False  # it lies beyond a break, and the home has closed its flow
 
 
@@ -153,7 +154,9 @@ class Books:
         for entry in list(self._entries[member].values()):
             for link, _ in entry.links if entry.held and member.answer.is_member else ():
                 self._roll.lose(link.ends, member.silent_since)
-            entry.held = 0
+            entry.is_freed = True
+            for each in entry.record.entries.values():  # The end of its tenure may have left a bound on others.
+                each.held = 0 if each.is_freed else each.held
             self._review(entry.record)
 
     def forget(self, member: Member) -> None:

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from airfare.protocol.allocation.facts import Clearance
 from airfare.protocol.clock import Alarm
+from airfare.protocol.ports import ALIVE_S
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.peers import Peers
 from airfare.protocol.zones import constants as c
@@ -59,6 +60,7 @@ class Roll:
         self.decide: Callable[[Callable[[], None]], None] = call  # runs a review once no mail is waiting
         self._peers, self._clock, self._on_change, self._on_silence = peers, peers.clock, on_change, on_silence
         self._absences: dict[int, dict[Member, Absence]] = {}  # what members say of each relay that is sought
+        self._beaconed_at: dict[int, float] = {}  # until when each of those was reported as beaconing
         self._expected: dict[int, float] = {}  # the rivals that have yet to join, and since when they are needed
         self._fleeting_until: dict[int, float] = {}  # how long we wait for each rival that comes and goes
         self._oldest_vouch: dict[int, float] = {}  # of each relay and all that it hears. This is a cache
@@ -86,6 +88,8 @@ class Roll:
             reports.pop(member, None)
             if not reports:
                 self._absences.pop(absence.relay, None)
+            if absence.sign is SignOfLife.PRESENT and absence.relay in self.sought:
+                self._beaconed_at[absence.relay] = self._clock.now
         for absence in card.absences:
             self._absences.setdefault(absence.relay, {})[member] = absence
         member.card = card
@@ -183,7 +187,7 @@ class Roll:
 
     def lose(self, ends: tuple[int, int], silent_since: float) -> None:
         """Notes that the books no longer count what a silent member claimed on this link."""
-        self._lost[ends] = silent_since + c.DARK_LAYERS_S
+        self._lost[ends] = silent_since + c.DEAD_S
 
     def guests_clearance(self, ends: tuple[int, int], wanted: Clearance) -> Clearance:
         """Returns what may be reserved on another zone's link.
@@ -218,7 +222,9 @@ class Roll:
         return all(member.is_present and member.heard_at >= since for member in members)
 
     def sign_of(self, tag: int) -> SignOfLife:
-        return max((absence.sign for absence in self._absences.get(tag, {}).values()), default=SignOfLife.NONE)
+        """A member that has fallen silent cannot say that a neighbour's beacons have stopped, so its word lapses."""
+        signs = (absence.sign for member, absence in self._absences.get(tag, {}).items() if member.is_present)
+        return max(signs, default=SignOfLife.NONE)
 
     def seek(self, tag: int, since: float) -> None:
         if tag not in self.sought:
@@ -233,6 +239,7 @@ class Roll:
         kept |= {tag for tag in self.sought if tag in members and not members[tag].is_present}
         if not kept.issuperset(self.sought):
             self.sought = {tag: since for tag, since in self.sought.items() if tag in kept}
+            self._beaconed_at = {tag: at for tag, at in self._beaconed_at.items() if tag in kept}
             self.on_search()
         self._longest_trip_s = max((2 * member.delay_s for member in members.values()), default=0)
 
@@ -293,20 +300,23 @@ class Roll:
         return partners if digests == {reduce(xor, (member.tag for member in partners), 0)} else []
 
     def _clearance_in_the_dark(self, tag: int) -> Clearance:
-        """A silent relay may still be sending. Starts wait until it answers, or until the radios no longer hear it.
+        """A silent relay may still be sending, so it keeps its airtime until its beacons have long stopped too.
 
-        While its beacons come, only base layers go ahead, beside its own as they were last known.
+        While they come, only base layers go ahead, beside its own as they were last known.
         """
         earlier_s = min((absence.silent_s for absence in self._absences.get(tag, {}).values()), default=0)
         since = self.members[tag].silent_since if tag in self.members else math.inf
         since = self.sought[tag] - earlier_s if since == math.inf else since
-        clearance = Clearance.NOTHING
-        for wait_s in c.DARK_BASES_S, c.DARK_LAYERS_S:
-            if self._clock.now < since + wait_s:
-                self._alarm.by(since + wait_s)
-                break
-            clearance = Clearance(clearance + 1)
-        return min(clearance, Clearance.BASES) if self.sign_of(tag) is SignOfLife.PRESENT else clearance
+        now = self._clock.now
+        if self.sign_of(tag) is SignOfLife.PRESENT:
+            dead_at = math.inf
+        else:
+            dead_at = max(since, self._beaconed_at.get(tag, -math.inf) - ALIVE_S) + c.DEAD_S
+        for due, until_then in (since + c.DARK_BASES_S, Clearance.NOTHING), (dead_at, Clearance.BASES):
+            if now < due:
+                self._alarm.by(due)
+                return until_then
+        return Clearance.STARTS
 
     @property
     def _excuse_s(self) -> float:

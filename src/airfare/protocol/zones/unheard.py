@@ -3,6 +3,8 @@
 All that is known of them is the base load that our members' groups had under their last steward. What our own books do
 not explain of that is taken to be a stream of the highest rank beside the missing relay. That load also counts
 preempted streams, and may be old. So it never takes the airtime of a stream that is running when the rival is missed.
+
+A relay that has just died seems alive for `ALIVE_S`. Until then the stand-in only keeps streams waiting.
 """
 
 import math
@@ -11,12 +13,14 @@ from airfare.protocol.allocation.allocator import Allocator
 from airfare.protocol.allocation.facts import LinkFacts, PathFacts
 from airfare.protocol.constants import MAX_LOAD
 from airfare.protocol.encoding import link_of
+from airfare.protocol.ports import ALIVE_S
 from airfare.protocol.wire import Standing, Terms
 from airfare.protocol.zones.links import Links
 from airfare.protocol.zones.messages import SignOfLife
 from airfare.protocol.zones.roll import Roll
 
 KBPS = 10_000  # the capacity of the link that stands in. Only the share of it matters
+DISTANT_CARD_S = 1.0  # for the news that beacons have stopped to reach the steward
 HIGHEST_PRIORITY = 2**62
 
 
@@ -26,7 +30,7 @@ class UnheardRivals:
         self._relay = 0
         self._path: PathFacts | None = None
 
-    def review(self) -> None:
+    def review(self, now: float) -> None:
         roll = self._roll
         if not (roll.sought or self._path):
             return
@@ -40,8 +44,11 @@ class UnheardRivals:
             self._relay = unheard[0]
             link = LinkFacts(link_of(self._relay, 0), "?", "?", KBPS, is_a_guess=True)
             terms = Terms("?", "?", "?", None, HIGHEST_PRIORITY, 0, (int(kbps),), ())
-            self._path = PathFacts(terms, (link,), Standing.ADMITTED, held=1, sending=1)
+            self._path = PathFacts(terms, (link,), Standing.UNCERTAIN, held=1)
             self._allocator.set_link(link, -math.inf)
+            self._allocator.set_path(self._path)
+        if self._path and not self._path.sending and now >= roll.sought[self._relay] + ALIVE_S + DISTANT_CARD_S:
+            self._path.standing, self._path.sending = Standing.ADMITTED, 1
             self._allocator.set_path(self._path)
 
     def _unexplained_load(self) -> float:

@@ -12,10 +12,10 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from airfare.protocol.ports import ALIVE_S
 from airfare.radio.discovery import HEARING_S, TOKEN_BYTES, UNPROVEN_S, Self
 from airfare.radio.frames import BadFrame, seal, unseal
 from airfare.radio.linux.kernel import Address
-from airfare.radio.neighbourhood import ALIVE_S
 
 MAX_GAPS = 180
 PURPOSE = b"airfare greeting"
