@@ -11,7 +11,7 @@ from contextlib import aclosing, asynccontextmanager
 import pytest
 
 from airfare.client import Client, send
-from airfare.model.stream import QUIET_S, State, Stream
+from airfare.model.stream import QUIET_S, Result, State, Stream
 from tests.daemon.rooftops import chain, wait_for
 
 pytestmark = pytest.mark.realtime
@@ -82,6 +82,7 @@ class Viewer:
 async def watching(mesh):
     viewer = Viewer()
     async with asyncio.timeout(PATIENCE_S), Client(mesh.home.url, closing_s=0) as client:
+        viewer.client = client
         viewer.task = asyncio.create_task(viewer.read(client))
         try:
             await viewer.until(lambda grant: grant.kbps == 2000)
@@ -196,5 +197,32 @@ def test_a_stream_that_waits_for_its_route_gets_no_successor(mesh):
             mesh.far.stop()
             await asyncio.sleep(8)
             assert (mesh.running().keys(), viewer.grants[-1].state) == ({"film"}, State.STALLED)
+
+    asyncio.run(run())
+
+
+def test_a_successor_has_the_base_layer_of_its_streams_last_revision(mesh):
+    async def run():
+        async with watching(mesh) as viewer:
+            assert (await viewer.client.revise("film", ((700, 60), (1400, 80)), 2.0)).result is Result.OK
+            await viewer.until(lambda grant: grant.kbps == 1400)
+            mesh.cut_the_power()
+            name = await viewer.until_a_successor_runs()
+            terms = mesh.running()[name]["stream"]
+            assert (terms["ladder"], terms["weight"]) == ([[700, 60]], 2.0)
+
+    asyncio.run(run())
+
+
+def test_a_successors_cap_holds_although_the_stream_takes_no_cap_after_its_home_has_trusted_its_disk(mesh):
+    async def run():
+        async with watching(mesh) as viewer:
+            mesh.cut_the_power()
+            mesh.operate("PUT", f"{await viewer.until_a_successor_runs()}/cap", {"kbps": 1500})
+            mesh.home.stop()
+            mesh.home.start("--trust-disk")
+            await viewer.until(lambda grant: grant.stream == "film" and grant.kbps > 500)
+            await asyncio.sleep(1)
+            assert viewer.most_kbps == 1000
 
     asyncio.run(run())

@@ -146,3 +146,24 @@ def test_a_late_start_does_not_run_although_its_home_has_been_restored_from_an_i
         for late in "/v1/streams/restored", held_after_its_redirect:
             assert home.call("PUT", late, START, redirects=0)[0] == 307
         assert home.live_streams() == {}
+
+
+def test_curl_revises_a_stream_and_is_told_what_is_wrong_with_a_revision(home):
+    def revise(**terms):
+        return curl("-L", "-X", "PUT", f"{home.url}/v1/streams/revised/terms", "-d", json.dumps(terms))
+
+    assert revise(ladder=LADDER, weight=1)["result"] == "unknown"
+    home.start_stream("revised")
+    assert revise(ladder=[[800, 60]], weight=2)["grant"]["kbps"] == 800
+    assert revise(ladder=TOO_LARGE["ladder"], weight=1)["cause"]["why"] == "full"
+    home.call("PUT", "/v1/streams/revised/cap", {"kbps": 900})
+    for terms, field in (
+        ({"ladder": [[1000, 60]], "weight": 1}, "ladder"),
+        ({"ladder": [[800, 60], [700, 70]], "weight": 1}, "ladder"),
+        ({"ladder": LADDER}, "weight"),
+        ({"ladder": LADDER, "weight": 0}, "weight"),
+        ({"ladder": LADDER, "weight": 1, "to": "b"}, "to"),
+    ):
+        assert revise(**terms)["field"] == field
+    terms = home.call("GET", "/v1/streams/revised")[1]["stream"]
+    assert (terms["ladder"], terms["weight"]) == ([[800, 60]], 2)

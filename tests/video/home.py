@@ -45,7 +45,8 @@ class Home:
         self.by_asker: set[str] = set()
         self.ended_s = self.listings = 0
         self.dead_end = UNSET
-        self.starts: dict[str, dict] = {}
+        self.starts: dict[str, dict] = {}  # as revised
+        self.revisions: list[dict] = []  # that were asked for
         self.grants: dict[str, Grant] = {}
         self._counter = itertools.count()
         self.app = web.Application()
@@ -53,7 +54,7 @@ class Home:
         self.app.add_routes([web.put(stream, self._start), web.delete(stream, self._stop)])
         self.app.add_routes([web.get("/v1/grants", self._follow), web.get("/v1/status", self._status)])
         self.app.add_routes([web.put(f"{stream}/cap", self._cap), web.get("/v1/streams", self._list)])
-        self.app.add_routes([web.get(stream, self._show)])
+        self.app.add_routes([web.get(stream, self._show), web.put(f"{stream}/terms", self._revise)])
 
     def grant(self, state: State, kbps: float = 0, cause: Cause | None = None) -> None:
         for name in self.grants:
@@ -79,6 +80,23 @@ class Home:
         if self.kbps is None:
             return _reply(Reply(Result.REFUSED, cause=Cause(self.refusal, "a", "b", dead_end=self.dead_end)), 409)
         return _reply(Reply(Result.OK, self._set(name, State.ACTIVE, self.kbps)))
+
+    async def _revise(self, request: web.Request) -> web.Response:
+        name, terms = request.match_info["name"], await request.json()
+        self.revisions.append(terms)
+        await self.decides.wait()
+        base_kbps = terms["ladder"][0][0]
+        if base_kbps > (self.cap_in_force(name) or base_kbps):
+            return _reply(Reply(Result.INVALID), 422)
+        if (kbps := self._kbps_after_revision(name, base_kbps)) is None:
+            return _reply(Reply(Result.REFUSED, cause=Cause(self.refusal, "a", "b")), 409)
+        self.starts[name] |= terms
+        return _reply(Reply(Result.OK, self._set(name, State.ACTIVE, kbps)))
+
+    def _kbps_after_revision(self, name: str, base_kbps: float) -> float | None:
+        if base_kbps <= self.starts[name]["ladder"][0][0]:
+            return self.kbps or base_kbps
+        return self.kbps
 
     async def _stop(self, request: web.Request) -> web.Response:
         name = request.match_info["name"]

@@ -2,16 +2,23 @@
 
 import asyncio
 import time
+from ipaddress import ip_network
 from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
 
-from airfare.model.stream import State
+from airfare.model.stream import Cause, Reply, Result, State, Why
+from airfare_video.origin.asking import Places
 from airfare_video.viewers.booking import Terms
-from tests.video.home import Home, fetch, in_a_loop, origin, until, until_told
+from tests.video.home import Home, _reply, fetch, in_a_loop, origin, until, until_told
+from tests.video.test_streams import write_one_rendition
+from tests.video.titles import write_title
 
 TERMS = Terms(idle_s=600, origin="town")
+BEHIND_A_PROXY = Places(proxies=[ip_network("127.0.0.1")])
+ANOTHER_PORT = {"X-Forwarded-Port": "80"}
+"""No revision can change which packets are a stream's. So a household that uses a second port gets a new stream."""
 
 
 @pytest.fixture(autouse=True)
@@ -57,9 +64,9 @@ async def test_a_cap_that_is_saved_just_before_one_of_the_origins_own_stays(titl
 
 @in_a_loop
 async def test_a_cap_is_on_a_new_stream_before_the_one_that_it_replaces_stops(title):
-    async with origin(title, home := Home(), terms=TERMS) as player:
+    async with origin(title, home := Home(), BEHIND_A_PROXY, TERMS) as player:
         home.cap_of[first := await stream_of(player, "/screen/one/small.m4s")] = 1000
-        await player.head("/screen/two/small.m4s")
+        await player.head("/screen/one/small.m4s", headers=ANOTHER_PORT)
         await until(lambda: home.grants[first].state is State.STOPPED)
         assert [home.cap_in_force(name) for name in home.starts] == [1000, 1000]
 
@@ -72,9 +79,9 @@ async def test_a_cap_that_comes_just_as_its_stream_is_replaced_is_handed_on(titl
             self.cap_of[request.match_info["name"]] = last
             return await super()._stop(request)
 
-    async with origin(title, home := Raced(), terms=TERMS) as player:
+    async with origin(title, home := Raced(), BEHIND_A_PROXY, TERMS) as player:
         home.cap_of[first := await stream_of(player, "/screen/one/small.m4s")] = before
-        await player.head("/screen/two/small.m4s")
+        await player.head("/screen/one/small.m4s", headers=ANOTHER_PORT)
         await until(lambda: home.grants[first].state.final and home.cap_in_force(list(home.starts)[1]) == last)
 
 
@@ -202,3 +209,48 @@ async def test_a_pause_of_the_origin_is_not_taken_for_its_viewers_leaving(title,
             monkeypatch.setattr(f"airfare_video.viewers.{module}.time", later)
         await asyncio.sleep(1)
         assert home.cap_in_force(await stream_of(player)) == 1000
+
+
+@pytest.mark.parametrize(("cap", "streams"), [(3000, 1), (1000, 2)], ids=["above its base layer", "below it"])
+@in_a_loop
+async def test_a_cap_holds_through_a_heavier_title_as_far_as_its_base_layer_allows_and_after_it(
+    tmp_path, monkeypatch, cap, streams
+):
+    def caps():
+        return [home.cap_in_force(name) for name, grant in home.grants.items() if not grant.state.final]
+
+    monkeypatch.setattr("airfare_video.viewers.household.URGENT_REVISE_EVERY_S", 0.3)
+    write_one_rendition(tmp_path / "light", 340_000), write_one_rendition(tmp_path / "heavy", 1_540_000)
+    async with origin(tmp_path, home := Home(), terms=TERMS) as player:
+        home.cap_of[await stream_of(player, "/light/low-01.m4s")] = cap
+        await player.post("/light/manifest.mpd"), await fetch(player, "/heavy/manifest.mpd")
+        await until(lambda: [each["ladder"][0][0] for each in home.running()] == [2000])
+        assert (caps(), len(home.starts)) == ([max(cap, 2000)], streams)
+        await player.post("/heavy/manifest.mpd"), await fetch(player, "/light/manifest.mpd")
+        await until(lambda: [each["ladder"][0][0] for each in home.running()] == [500])
+        assert caps() == [cap]
+
+
+@in_a_loop
+async def test_the_origin_lifts_its_own_cap_for_a_heavier_title(tmp_path, thrifty):
+    write_title(tmp_path / "light"), write_one_rendition(tmp_path / "heavy", 1_540_000)
+    async with origin(tmp_path, home := Home(), terms=TERMS) as player:
+        await fetch(player, "/light/low-01.m4s")
+        await until(lambda: home.caps)
+        await fetch(player, "/heavy/manifest.mpd")
+        await until(lambda: home.running()[0]["ladder"][0][0] == 2000)
+        assert len(home.starts) == 1
+
+
+@in_a_loop
+async def test_a_stream_that_takes_no_cap_since_its_home_trusted_its_disk_is_replaced(title, thrifty):
+    class Overridden(Home):
+        async def _cap(self, request):
+            if request.match_info["name"] == next(iter(self.starts)):
+                return _reply(Reply(Result.REFUSED, cause=Cause(Why.OVERRIDDEN)), 409)
+            return await super()._cap(request)
+
+    async with origin(title, home := Overridden(), terms=TERMS) as player:
+        first = await stream_of(player)
+        await until(lambda: home.grants[first].state.final)
+        assert len(home.running()) == 1

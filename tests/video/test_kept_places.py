@@ -196,15 +196,12 @@ async def test_a_films_variant_that_is_opened_by_itself_does_not_get_the_ladder_
     assert last_base_kbps(home) == 2000
 
 
-@pytest.mark.xfail(strict=True, reason="A new stream cannot take over the airtime of the one that it replaces.")
 @in_a_loop
 async def test_a_second_screen_gets_a_layer_although_the_path_has_no_room_for_the_first_ones_base_twice(tmp_path):
     write_one_rendition(tmp_path / "heavy", 740_000), write_one_rendition(tmp_path / "light", 340_000)
     async with origin(tmp_path, home := NarrowPath(), terms=TERMS) as player:
         await fetch(player, "/screen/tv/heavy/low-01.m4s"), await fetch(player, "/screen/phone/light/manifest.mpd")
-        await until(lambda: len(home.starts) > 1)
-        await asyncio.sleep(1)
-        assert home.running()[-1]["ladder"][-1][0] >= 1500
+        await until(lambda: home.running()[-1]["ladder"][-1][0] >= 1500)
 
 
 @pytest.mark.slow

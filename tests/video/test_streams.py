@@ -85,6 +85,10 @@ class NarrowPath(Home):
             return _reply(Reply(Result.REFUSED, cause=Cause(Why.FULL, "a", "b")), 409)
         return _reply(Reply(Result.OK, self._set(name, State.ACTIVE, base_kbps)))
 
+    def _kbps_after_revision(self, name, base_kbps):
+        others_kbps = sum(start["ladder"][0][0] for start in self.running()) - self.starts[name]["ladder"][0][0]
+        return base_kbps if base_kbps + others_kbps <= self.room_kbps else None
+
 
 def write_one_rendition(folder: Path, bandwidth: int) -> None:
     lines = MANIFEST.format(type="static").replace("340000", str(bandwidth)).splitlines()
@@ -96,7 +100,7 @@ def write_one_rendition(folder: Path, bandwidth: int) -> None:
 @pytest.mark.realtime
 @in_a_loop
 async def test_a_viewer_who_changes_to_a_title_that_fits_is_not_blocked_by_its_own_old_stream(tmp_path, monkeypatch):
-    monkeypatch.setattr("airfare_video.viewers.household.VILLAGE_REPLACE_EVERY_S", 0.5)
+    monkeypatch.setattr("airfare_video.viewers.household.URGENT_REVISE_EVERY_S", 0.5)
     monkeypatch.setattr("airfare_video.viewers.household.LINGER_S", 600)
     write_one_rendition(tmp_path / "first", 550_000)  # a base layer of 750 kbps
     write_one_rendition(tmp_path / "second", 740_000)  # and one of 1,000, on a path with room for 1,500
@@ -111,7 +115,7 @@ async def test_a_viewer_who_changes_to_a_title_that_fits_is_not_blocked_by_its_o
 @pytest.mark.realtime
 @in_a_loop
 async def test_a_preempted_viewer_who_changes_to_a_title_that_fits_gets_it(tmp_path, monkeypatch):
-    monkeypatch.setattr("airfare_video.viewers.household.VILLAGE_REPLACE_EVERY_S", 0.5)
+    monkeypatch.setattr("airfare_video.viewers.household.URGENT_REVISE_EVERY_S", 0.5)
     monkeypatch.setattr("airfare_video.viewers.household.LINGER_S", 600)
     write_one_rendition(tmp_path / "first", 2_400_000)
     write_one_rendition(tmp_path / "second", 340_000)
@@ -127,7 +131,7 @@ async def test_a_preempted_viewer_who_changes_to_a_title_that_fits_gets_it(tmp_p
 
 @in_a_loop
 async def test_a_screen_that_plays_is_not_cut_off_for_an_earlier_one_whose_title_does_not_fit(tmp_path, monkeypatch):
-    monkeypatch.setattr("airfare_video.viewers.household.VILLAGE_REPLACE_EVERY_S", 0.1)
+    monkeypatch.setattr("airfare_video.viewers.household.URGENT_REVISE_EVERY_S", 0.1)
     write_one_rendition(tmp_path / "small", 340_000)
     write_one_rendition(tmp_path / "large", 2_400_000)
     async with origin(tmp_path, home := NarrowPath(), terms=Terms(idle_s=600)) as player:
@@ -135,7 +139,7 @@ async def test_a_screen_that_plays_is_not_cut_off_for_an_earlier_one_whose_title
         await fetch(player, "/screen/second/large/manifest.mpd")
         await fetch(player, "/screen/third/small/manifest.mpd")
         await player.post("/screen/first/small/manifest.mpd")
-        await until(lambda: any(start["ladder"][0][0] > home.room_kbps for start in home.starts.values()))
+        await until(lambda: any(each["ladder"][0][0] > home.room_kbps for each in home.revisions))
         assert await fetch(player, "/screen/third/small/low-02.m4s") == segment("low", 2)
 
 

@@ -203,23 +203,16 @@ async def test_each_lone_playlist_of_a_folder_is_booked_at_its_own_rate(tmp_path
         await until(lambda: last_base_kbps(home) == 1.25 * rates[1])
 
 
-@pytest.mark.xfail(strict=True, reason="A new stream cannot take over the airtime of the one that it replaces.")
 @in_a_loop
 async def test_a_household_that_changes_to_a_heavier_title_always_has_a_stream_so_no_newcomer_gets_its_air(tmp_path):
-    class Watched(NarrowPath):
-        async def _stop(self, request):
-            others.append(len(self.running()) - 1)
-            return await super()._stop(request)
-
-    others = []
     write_one_rendition(tmp_path / "light", 340_000)
     write_one_rendition(tmp_path / "heavy", 1_140_000)
-    async with origin(tmp_path, home := Watched(), terms=TERMS) as player:
+    async with origin(tmp_path, home := NarrowPath(), terms=TERMS) as player:
         await fetch(player, "/light/low-01.m4s")
         home.grant(State.ACTIVE, 1500)
         await fetch(player, "/heavy/manifest.mpd")
-        await until(lambda: others)
-    assert others[0]
+        await until(lambda: last_base_kbps(home) == 1500)
+        assert len(home.starts) == len(home.running()) == 1
 
 
 @pytest.mark.parametrize("separator", "/-", ids=["in another folder", "in the same folder"])
@@ -283,7 +276,6 @@ async def test_a_film_has_room_in_the_ladder_of_a_household_whose_first_screen_p
         await until(lambda: home.running()[-1]["ladder"][-1][0] >= 2100)
 
 
-@pytest.mark.xfail(strict=True, reason="A new stream cannot take over the airtime of the one that it replaces.")
 @in_a_loop
 async def test_a_household_that_changes_to_a_lighter_title_gives_its_heavy_base_layer_back(tmp_path):
     write_one_rendition(tmp_path / "light", 340_000)
@@ -291,9 +283,7 @@ async def test_a_household_that_changes_to_a_lighter_title_gives_its_heavy_base_
     async with origin(tmp_path, home := NarrowPath(), terms=TERMS) as player:
         await fetch(player, "/heavy/low-01.m4s")
         await fetch(player, "/light/manifest.mpd"), await player.post("/heavy/manifest.mpd")
-        await until(lambda: len(home.starts) > 1)
-        await asyncio.sleep(1)
-        assert [each["ladder"][0][0] for each in home.running()] == [500]
+        await until(lambda: [each["ladder"][0][0] for each in home.running()] == [500])
 
 
 @in_a_loop
@@ -307,22 +297,16 @@ async def test_a_film_goes_on_although_another_player_in_its_home_was_refused_a_
 
 
 @in_a_loop
-async def test_a_new_viewer_waits_while_a_household_is_between_two_streams(tmp_path, monkeypatch):
-    monkeypatch.setattr("airfare_video.viewers.booking.GIVING_WAY_S", 30)
+async def test_a_household_whose_heavier_title_is_refused_is_told_why_and_keeps_its_stream(tmp_path):
     write_one_rendition(tmp_path / "light", 340_000)
-    write_one_rendition(tmp_path / "heavy", 1_140_000)
-    async with origin(tmp_path, home := Home(), terms=TERMS) as player:
-        home.kbps = 500
+    write_one_rendition(tmp_path / "heavy", 1_540_000)
+    async with origin(tmp_path, home := NarrowPath(), terms=TERMS) as player:
         await fetch(player, "/light/low-01.m4s")
-        home.decides.clear()
-        await fetch(player, "/heavy/manifest.mpd")
-        await until(lambda: len(home.starts) == 2)
-        await fetch(player, "/to/neighbour/light/manifest.mpd")
-        await asyncio.sleep(0.5)
-        asked = len(home.starts)
-        home.decides.set()
-        await until(lambda: len(home.running()) == 2)
-    assert asked == 2
+        await until_told(player, "Airfare-State", "refused", "/heavy/manifest.mpd")
+        response = await player.get("/heavy/low-01.m4s")
+        assert (response.status, response.headers["Retry-After"]) == (503, "10")
+        assert (await response.json())["cause"]["why"] == "full"
+        assert ([each["ladder"][0][0] for each in home.running()], len(home.starts)) == ([500], 1)
 
 
 def write_light_master(folder):

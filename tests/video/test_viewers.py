@@ -156,16 +156,16 @@ async def test_a_player_that_goes_back_from_a_film_to_a_plain_file_is_not_held(t
 async def test_a_screen_that_its_ladder_has_no_room_for_is_told_so_if_a_higher_one_is_refused(tmp_path, monkeypatch):
     """The first screen plays on, and the household does not keep asking the mesh."""
     monkeypatch.setattr("airfare_video.viewers.household.EXTEND_EVERY_S", 600)
-    monkeypatch.setattr("airfare_video.viewers.household.REPLACE_EVERY_S", 600)
+    monkeypatch.setattr("airfare_video.viewers.household.REVISE_EVERY_S", 600)
     write_title(tmp_path / "film")
     manifest = write_title(tmp_path / "low") / "manifest.mpd"
     rates = manifest.read_text().replace("340000", "100000").replace("740000", "200000")
     manifest.write_text(rates.replace("3100000", "300000"))
     async with origin(tmp_path, home := IdleMesh(), terms=Terms(idle_s=600)) as player:
         await fetch(player, "/screen/first/low/low-01.m4s")
-        home.kbps = None
+        home._kbps_after_revision = lambda *_: None
         for _ in range(5):
             assert (await player.head("/screen/second/film/low-01.m4s")).headers["Airfare-State"] == "preempted"
             await player.post("/screen/second/film/manifest.mpd")
         assert await fetch(player, "/screen/first/low/low-02.m4s") == segment("low", 2)
-        assert len(home.starts) == 2
+        assert (len(home.starts), len(home.revisions)) == (1, 1)

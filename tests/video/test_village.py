@@ -108,7 +108,7 @@ def quick(monkeypatch):
     monkeypatch.setattr("airfare_video.origin.villages.PROBE_S", 60)
     monkeypatch.setattr("airfare_video.sources.village.WANTED_S", 600)
     monkeypatch.setattr("airfare_video.viewers.chooser.STEADY_SEGMENTS", 0)
-    monkeypatch.setattr("airfare_video.viewers.household.VILLAGE_REPLACE_EVERY_S", 0.1)
+    monkeypatch.setattr("airfare_video.viewers.household.URGENT_REVISE_EVERY_S", 0.1)
 
 
 @in_a_loop

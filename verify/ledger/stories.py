@@ -22,9 +22,11 @@ STEPS = {
 
 
 class Story:
+    world_type = World
+
     def __init__(self, seed: int, is_told: bool = False) -> None:
         self.rng = rng = Random(seed)
-        self.world = world = World(rng.choice([1, 2, 2, 3, 3, 3, 4, 5, 6]), clock_is_right=rng.random() < 0.3)
+        self.world = world = self.world_type(rng.choice([1, 2, 2, 3, 3, 3, 4, 5, 6]), clock_is_right=rng.random() < 0.3)
         world.log, world.keeps_replicas = [] if is_told else None, rng.random() < 0.5
         self.most_bad, self.most_old = rng.choice([(1, 1), (1, 1), (1, 1), (2, 1), (9, 1), (9, 9), (9, 9)])
         self.weights = {step: weight * rng.choice([0.3, 1, 1, 2]) for step, weight in STEPS.items()}

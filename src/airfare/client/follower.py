@@ -8,6 +8,7 @@
 Each method that returns a grant returns the change to report, or None if there is none.
 """
 
+from airfare.model.ladder import Ladder
 from airfare.model.stream import Cause, Grant, Refresh, Reply, Result, State, Why
 
 
@@ -25,6 +26,8 @@ class Follower:
         """The grant that the sender is applying."""
         self.receipt: str | None = None
         """The latest, with which a home can restore what it has lost of the stream."""
+        self.revision: tuple[Ladder, float] | None = None
+        """The ladder and the weight, if its client has revised those of its start."""
         self._receipts_version = (0, 0)
         self._newest: Grant | None = None
         self._lost = False

@@ -36,7 +36,7 @@ from airfare.client.follower import Follower
 from airfare.client.partings import PUT_OFF_S, Partings
 from airfare.model.gate import GateReport
 from airfare.model.households import HouseholdAnswer, ListedHousehold
-from airfare.model.ladder import Kbps
+from airfare.model.ladder import Kbps, Ladder
 from airfare.model.status import Problem, RelayStatus, SessionStatus, SettingsStatus
 from airfare.model.stream import BUSY, Reply, Result, Stream, is_own_number
 
@@ -140,6 +140,22 @@ class Client:
                 return reply
         # An overtaken cap changes nothing under an own number, but its caller learns whether it was valid.
         return await self._retry(partial(attempt, f"0,{own_number or 1}"))
+
+    async def revise(self, name: str, ladder: Ladder, weight: float, *, receipt: str | None = None) -> Reply:
+        """Changes a stream's ladder and weight. After `ok` its grants are on the new ladder, and otherwise on the old.
+
+        Wait for the answer before the stream's next revision.
+        """
+        path, body = f"{_stream_path(name)}/terms", {"ladder": ladder, "weight": weight}
+        receipt = receipt or self._receipt(name)
+
+        def attempt(number: str) -> Awaitable[Reply]:
+            return self._try("PUT", path + _query(number=number, receipt=receipt), Reply, body)
+
+        reply = await self._retry(self._numbered(attempt))
+        if reply.result is Result.OK and name in self.followers:
+            self.followers[name].revision = ladder, weight
+        return reply
 
     async def lower_cap(self, name: str, kbps: Kbps) -> Reply:
         """Caps a stream, unless an operator has capped it lower.

@@ -7,6 +7,7 @@ the successor is stopped, and whatever an operator has done to it is done to the
 """
 
 import asyncio
+import math
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import AsyncExitStack, aclosing, asynccontextmanager, suppress
 from functools import partial
@@ -20,6 +21,7 @@ from airfare.client.errors import Rejected, UnknownStream, Unreachable, pause
 from airfare.client.http import Client
 from airfare.client.partings import PARTING_S
 from airfare.client.sender import Refused, Sender
+from airfare.model.ladder import Kbps, Ladder, layers_under
 from airfare.model.stream import (
     MAX_NAME_BYTES,
     NEVER_SAVED,
@@ -111,11 +113,19 @@ class _Succession:
         self._successors: list[Sender] = []  # There are several if another power cut has put a successor in doubt.
         self._exits = AsyncExitStack()
         self._capped_since = NEVER_SAVED  # the original's first version under a cap that it took from a successor
+        self._most_kbps: Kbps = math.inf  # that cap, if the original is from before a `--trust-disk` and takes none
         self._stop: Grant | None = None  # an operator's, of a successor whose grants no longer counted
 
     @property
     def _current(self) -> Sender:
         return self._successors[-1] if self._successors else self._original
+
+    @property
+    def _terms(self) -> tuple[Ladder, float]:
+        """The latest ladder and weight that this client has given any of its streams."""
+        followers = (self._client.followers.get(each.name) for each in (self._original, *self._successors))
+        revisions = [each.revision for each in followers if each and each.revision]
+        return revisions[-1] if revisions else (self._stream.ladder, self._stream.weight)
 
     async def grants(self) -> AsyncGenerator[Grant, None]:
         async with self._exits:
@@ -124,7 +134,7 @@ class _Succession:
                 try:
                     async for grant in sender.changes(until=switching):
                         if sender is not self._original or grant.version >= self._capped_since:
-                            yield grant
+                            yield self._within_cap(grant)
                         if grant.state.final:
                             return
                     await switching
@@ -132,6 +142,12 @@ class _Succession:
                     switching.cancel()
                     await asyncio.gather(switching, return_exceptions=True)
             yield self._stop
+
+    def _within_cap(self, grant: Grant) -> Grant:
+        if grant.kbps <= self._most_kbps:
+            return grant
+        ladder, _ = self._terms
+        return replace(grant, kbps=ladder[max(layers_under(ladder, self._most_kbps), 1) - 1][0])
 
     async def _switch(self) -> None:
         """Returns once another stream's grants count."""
@@ -154,7 +170,8 @@ class _Succession:
         """Returns whether it has been admitted, and is still needed."""
         suffix = SUCCESSOR_MARK + token_hex(4)
         name = self._stream.name[: MAX_NAME_BYTES - len(suffix)] + suffix
-        stream = replace(self._stream, name=name, ladder=self._stream.ladder[:1])
+        ladder, weight = self._terms
+        stream = replace(self._stream, name=name, ladder=ladder[:1], weight=weight)
         async with AsyncExitStack() as stack:
             successor = await stack.enter_async_context(_stopping_at_the_end(self._client, name, self._asker))
             reply = await _until_answered(partial(successor.start, stream, new_name=True))
@@ -177,6 +194,8 @@ class _Succession:
                 elif ended.cap and ended.cap_number and not is_own_number(ended.cap_number):
                     reply = await _until_answered(partial(self._client.lower_cap, self._original.name, ended.cap))
                     self._capped_since = reply.grant.version if reply.grant else self._capped_since
+                    if reply.result is not Result.OK:
+                        self._most_kbps = min(self._most_kbps, ended.cap)
         if not self._original.has_ended:
             await self._exits.aclose()
         self._successors.clear()

@@ -17,7 +17,7 @@ MEANINGS = {
     404: "No such stream",
     409: "Refused, with the cause; or the name belongs to a different stream",
     410: "The stream has been stopped",
-    422: "The cap is below the base layer",
+    422: "The cap would be below the base layer",
     428: "Only for a request with `?number=`. Nothing has changed: ask again with the number in this answer",
     503: "Not saved, though it may yet be, or the relay is catching up: ask again",
 }

@@ -1,4 +1,4 @@
-"""Keeps a start or a cap that arrives late from undoing a later one.
+"""Keeps a start, a cap or a revision that arrives late from undoing a later one.
 
 The home orders requests by the numbers that it gives out, and the library asks for one itself. A request with no number
 may be an attempt that its sender gave up long ago, and nothing shows whether a proxy has kept it. So it changes
@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from airfare.daemon.parameters import number_of
 from airfare.daemon.shell import Shell
-from airfare.model.stream import NEW_NUMBER, Cap, Reply, Result, Start
+from airfare.model.stream import NEW_NUMBER, Cap, Reply, Result, Revise, Start
 
 FOLLOWED_S = 5.0  # a redirect that nobody has followed by then is logged
 TCP_ESTABLISHED = 1
@@ -28,7 +28,7 @@ class Ordering:
         self._shell = shell
         self._unfollowed: dict[str, asyncio.TimerHandle] = {}  # by path, the warnings for redirects that nobody follows
 
-    async def ask(self, request: web.Request, change: Start | Cap) -> Reply:
+    async def ask(self, request: web.Request, change: Start | Cap | Revise) -> Reply:
         """Makes the change under the request's number. If the request has none, this only asks the home for one."""
         if not _is_open(request):
             return Reply(Result.UNAVAILABLE)

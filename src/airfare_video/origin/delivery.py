@@ -24,6 +24,7 @@ from airfare_video.sources.source import MANIFEST_TYPES, MEDIA_TYPES, Body
 from airfare_video.tasks import in_thread
 from airfare_video.viewers.booking import Status
 from airfare_video.viewers.household import HOLD_S, Household, NoVideo
+from airfare_video.viewers.reservation import RETRY_AFTER_S
 from airfare_video.viewers.viewer import Viewer
 
 log = logging.getLogger(__name__)
@@ -66,6 +67,8 @@ class Report(msgspec.Struct, frozen=True):
     @classmethod
     def of(cls, household: Household, viewer: Viewer) -> "Report":
         status, cause = household.status(viewer), household.reservation.cause
+        if status is Status.REFUSED and (refusal := household.reservation.refusal):
+            cause = refusal.cause
         message, if_low = SENTENCES.get(status, ""), ""
         if status is Status.ACTIVE and household.reservation.booking and not household.reservation.booking.cap:
             if_low = LOW_PICTURE if household.share(viewer) < viewer.top_kbps else ""
@@ -84,10 +87,11 @@ class Report(msgspec.Struct, frozen=True):
 
 
 def turn_away(ask: Ask, viewer: Viewer) -> web.Response:
-    report = Report.of(ask.household, viewer)
+    report, reservation = Report.of(ask.household, viewer), ask.household.reservation
+    retry_after_s = RETRY_AFTER_S[Status.REFUSED] if reservation.refusal else reservation.retry_after_s
     return web.Response(
         status=HTTPStatus.GONE if report.state is Status.STOPPED else HTTPStatus.SERVICE_UNAVAILABLE,
-        headers=_about(ask, viewer) | {"Retry-After": str(max(1, math.ceil(ask.household.reservation.retry_after_s)))},
+        headers=_about(ask, viewer) | {"Retry-After": str(max(1, math.ceil(retry_after_s)))},
         body=msgspec.json.encode(report),
         content_type="application/json",
     )

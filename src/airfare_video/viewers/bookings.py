@@ -149,11 +149,12 @@ class Bookings:
             await asyncio.sleep(CHECK_RELAY_EVERY_S)
         known = {booking.stream.name for booking in self._running.values()} | self._last_looks.keys()
         sessions = [each for each in sessions if self._names.parse(each.stream.name)]
-        sessions = [each for each in sessions if known.isdisjoint((each.stream.name, original_of(each.stream.name)))]
+        sessions = [each for each in sessions if each.stream.name not in known]
         for session in sorted(sessions, key=lambda each: each.stream.name.rpartition("-")[2], reverse=True):
             self._interventions.note(session)
         self._interventions.forget_old({booking.recipient for booking in self._running.values()})
-        return {each.stream.name: each.followed for each in sessions if not each.grant.state.final}
+        strays = (each for each in sessions if not (each.grant.state.final or original_of(each.stream.name) in known))
+        return {each.stream.name: each.followed for each in strays}
 
     def _look_last(self, name: str, stop: "asyncio.Task[None] | None" = None) -> "asyncio.Task[None]":
         """Reads a stream once it has ended, since an operator may have capped or stopped it at the last moment."""
@@ -204,31 +205,19 @@ class Bookings:
         on_change: OnChange,
         replaces: Booking | None = None,
     ) -> Booking:
-        weight = min(1e6, self.terms.weight * audience)
+        weight = self.terms.weight_for(audience)
         its = self._interventions[Recipient.at(place.address, place.to)]
         name = self._names.new(its.has_left, is_after_stop=its.stopped_serial >= max(its.resumed_serial, 1))
         match = Match("tcp", source_port=place.server_port, destination=place.address, borrows=Borrowing.FIRST)
         stream = Stream(name, place.to, ladder, asked_at, self.terms.priority, weight, match=match)
         if replaces and (viewing := self.memory.get(replaces.stream.name, Viewing)):
             self.memory.put(name, viewing)
-        booking = Booking(
-            self._client,
-            stream,
-            audience,
-            on_change,
-            self._interventions,
-            replaces,
-            self._startup,
-            self._is_air_reclaimed,
-        )
+        booking = Booking(self._client, stream, audience, on_change, self._interventions, replaces, self._startup)
         self._running[booking.task] = booking
         booking.task.add_done_callback(self._on_ended)
         if self.relay_shapes:
             self._check_is_due.set()
         return booking
-
-    def _is_air_reclaimed(self) -> bool:
-        return any(booking.is_reclaiming_air for booking in self._running.values())
 
     def _on_ended(self, task: "asyncio.Task[None]") -> None:
         if (booking := self._running.pop(task)).was_admitted:

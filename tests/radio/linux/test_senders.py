@@ -11,9 +11,22 @@ from msgspec.structs import replace
 
 from airfare.client import Client, Rejected
 from airfare.model.marks import MARKS
+from airfare.model.stream import Result
 from airfare.radio.linux.enforcer import CHECK_S
 from airfare_lab.packets.rooftop import attach
-from tests.radio.linux.roofs import PATIENCE_S, PORT, Marks, at_the_top, start, stream, wait
+from tests.radio.linux.roofs import (
+    LADDER,
+    PATIENCE_S,
+    PORT,
+    TOP,
+    Marks,
+    at_the_top,
+    received_kbps,
+    receives_the_top,
+    start,
+    stream,
+    wait,
+)
 from tests.radio.linux.traffic import until
 
 pytestmark = pytest.mark.realtime
@@ -236,3 +249,20 @@ def test_the_rules_follow_a_cameras_route_without_waiting_for_their_check(roofs,
         rooftop.run(f"ip route replace 10.64.1.2 dev {lan}")
         wait(lambda lan=lan: lan in rooftop.run("nft list table inet airfare"), "its rule")
     assert time.monotonic() - began < 3 * CHECK_S
+
+
+def test_a_senders_packets_are_held_to_each_ladder_that_it_revises_its_stream_to(roofs):
+    async def story(client):
+        async with at_the_top(client, "news", c.v4) as sender:
+            assert (await sender.revise(LADDER[:1], 1)).result is Result.OK
+            assert await received_kbps(traffic, 2) < 1.3 * LADDER[0][0]
+            assert (await sender.revise(LADDER, 1)).result is Result.OK
+            await until(lambda: sender.grant.kbps == TOP, "the top layer", PATIENCE_S)
+            await receives_the_top(traffic)
+
+    roofs.wire("a", "b"), roofs.wire("b", "c")
+    roofs.route("abc")
+    roofs.start()
+    a, c = roofs["a"], roofs["c"]
+    traffic = roofs.traffic(a.namespace, c.namespace, c.v4)
+    roofs.play("a", story)

@@ -84,14 +84,14 @@ class Queue:
                 path.obstacle = Obstacle.QUEUED  # Only an obstacle keeps its home from admitting it.
 
     def _need(self, path: Path) -> dict[Group, float]:
-        """Returns the airtime of its base layer. A stream that has to move needs only what it adds to each group."""
+        """Returns the airtime of its base layer. A stream that moves, or is revised, needs only what it adds."""
         if not self._contested or path.is_superseded or (not path.facts.takes_rulings and _is_admitted(path)):
             return {}
         counted, is_move = path.stream.counted, not path.facts.terms.may_be_turned_down
         links = [
             link for link in path.route.links if link.kbps and not (is_move and counted.get(link, NOTHING).certain)
         ]
-        need = by_group({link: path.curve.kbps[1] / link.kbps for link in links})
+        need = by_group({link: max(path.curve.kbps[1] - _own_seat_kbps(path, link), 0) / link.kbps for link in links})
         for group, airtime in overlap(path).items():
             need[group] = max(need.get(group, 0) - airtime, 0)
         return {group: need[group] for group in need if group in self._contested and need[group]}
@@ -204,6 +204,14 @@ def _may_use_an_old_permit(path: Path) -> bool:
     """Whether this zone has reserved airtime for a start, or is still waiting to get that back."""
     facts = path.facts
     return facts.terms.may_be_turned_down and facts.held > 0 and bool(facts.reserved or path.ruling.obstacle)
+
+
+def _own_seat_kbps(path: Path, link: Link) -> float:
+    """Returns the base layer that is counted for its stream on this link already, if that runs under other terms."""
+    terms = path.facts.terms
+    others = (each.facts.terms for each in path.stream.paths if each.facts.standing >= Standing.ADMITTED)
+    is_revised = any(other.asked_at == terms.asked_at and other.path_id != terms.path_id for other in others)
+    return path.stream.counted.get(link, NOTHING).certain if is_revised else 0
 
 
 def _is_admitted(path: Path) -> bool:

@@ -181,4 +181,5 @@ def _epochs_in(fact: Fact) -> Iterator[int]:
         case Panel():
             yield from (lineup.epoch for lineup in fact.lineups)
         case Row():
-            yield from (stamp[0] for stamp in (fact.born, fact.claim.stamp, fact.cap[0], fact.senders[0]))
+            stamps = fact.born, fact.claim.stamp, fact.cap[0], fact.senders[0], fact.revision.number
+            yield from (stamp[0] for stamp in stamps)

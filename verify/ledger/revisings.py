@@ -1,0 +1,63 @@
+"""Random stories in which half of the caps are revisions of a stream's ladder and weight instead."""
+
+from airfare.model.stream import Revise, Version
+from airfare.protocol.ledger.book import Answer, Verdict
+from airfare.protocol.ledger.facts import Id, Revision, Row
+from verify.ledger.judge import Reply, Request, Told
+from verify.ledger.stories import Story
+from verify.ledger.world import World
+
+
+class RevisedWorld(World):
+    """A revision's weight is its request's value. Every third has a base layer that is above about half of the caps."""
+
+    def __init__(self, neighbours: int, clock_is_right: bool = False) -> None:
+        super().__init__(neighbours, clock_is_right)
+        self.revisions: dict[Id, Revision] = {}  # the last that each stream's answers have shown
+        self.answered: set[float] = set()  # the revisions whose senders have had a definite answer
+
+    def request(self, kind: str, name: str) -> Request:
+        if kind == "cap" and (value := self.draw()) % 2:
+            return Request("revise", name, value)
+        return super().request(kind, name)
+
+    def _put(self, box: str, request: Request, fits: bool) -> Answer:
+        if request.kind != "revise":
+            return super()._put(box, request, fits)
+        base_kbps = (1, 2, request.value)[request.value % 3]
+        revise = Revise(request.name, ((base_kbps, 1.0),), request.value, request.number)
+        return self.homes[box].revise(revise, request.receipt, fits)
+
+    def _judge(self, box: str, request: Request, reply: Reply, is_awaited: bool) -> None:
+        is_turned_down = reply.verdict in (Verdict.REFUSED, Verdict.INVALID)
+        super()._judge(box, request._replace(kind="follow") if is_turned_down else request, reply, is_awaited)
+        if request.kind == "start" and is_turned_down and is_awaited and not reply.receipt:
+            self.refused.add(request.value)
+        if request.kind == "revise" and reply.receipt and reply.receipt.row.is_live:
+            is_in_force = reply.receipt.row.revised_stream.weight == request.value
+            self.expect(is_in_force is not is_turned_down, True, "a revision's answer says the opposite of its effect")
+            self.tally[f"revisions that got {reply.verdict.name}"] += 1
+            if is_awaited:
+                self.answered.add(request.value)
+
+    def _judge_stream(self, run: int, request: Request, row: Row, version: Version) -> None:
+        super()._judge_stream(run, request, row, version)
+        if not row.is_live:
+            return
+        before, now = self.revisions.get(row.id, Revision()), row.revision
+        self.expect(now >= before, self.is_exact, "a revision is undone")
+        has_changed = (now.ladder, now.weight) != (before.ladder, before.weight)
+        is_late = has_changed and now.weight in self.answered
+        self.expect(not is_late, self.is_exact, "a revision takes effect after its answer")
+        if request.receipt:
+            self.expect(now >= request.receipt.row.revision, True, "a receipt's revision is ignored")
+        self.revisions[row.id] = now
+
+    def _check_stream(self, id: Id, told: Told, rows: list[Row], is_over: bool) -> None:
+        super()._check_stream(id, told, rows, is_over)
+        if (row := self.homes["h"].facts.rows.get(id)) and row.is_live:
+            self.expect(all(row.revision >= each.revision for each in rows), True, "a confirmed revision is lost")
+
+
+class Revising(Story):
+    world_type = RevisedWorld
