@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from airfare.daemon.mirror import Mirror
-from airfare.daemon.store import FILES, Store, StoreError
+from airfare.daemon.store import FILES, WRITES, Store, StoreError
 
 
 @pytest.fixture
@@ -71,12 +71,26 @@ def test_a_store_that_gains_a_second_disk_is_copied_to_it(folders):
     assert run(Mirror(*folders)) == ({"old": b"1"}, disk_id)
 
 
-@pytest.mark.parametrize("was_lost", [False, True])
-def test_a_second_disk_that_was_left_out_for_a_while_undoes_nothing(folders, was_lost):
+@pytest.mark.parametrize("used", [0, 1])
+@pytest.mark.parametrize("is_copied", [False, True])
+@pytest.mark.parametrize("ahead", [0, 5])
+def test_a_disk_that_was_left_out_for_a_while_undoes_nothing(folders, tmp_path, used, is_copied, ahead):
+    """It may be ahead by the writes that failed on the other."""
+    run(Mirror(*folders), {"capped": b"1"})
+    run(Store(folders[1 - used], is_mirrored=True), {WRITES: b"%d" % (1 + ahead)})
+    run(Store(folders[used]), {"capped": b"2"})
+    if is_copied:
+        restore(folders[used], shutil.copytree(folders[used], tmp_path / "copy"), None)
+    assert run(Mirror(*folders))[0] == {"capped": b"2"}
+
+
+def test_two_different_stores_are_both_left_as_they_are_until_the_operator_empties_one(folders):
     run(Mirror(*folders), {"capped": b"1"}, {})
-    if was_lost:
-        shutil.rmtree(folders[0])
+    shutil.rmtree(folders[0])
     _, disk_id = run(Store(folders[0]), {"capped": b"2"})
+    with pytest.raises(StoreError, match="different stores"):
+        run(Mirror(*folders))
+    shutil.rmtree(folders[1])
     assert run(Mirror(*folders)) == ({"capped": b"2"}, disk_id)
 
 

@@ -9,9 +9,7 @@ import logging
 from collections.abc import Mapping
 from pathlib import Path
 
-from airfare.daemon.store import Rows, Store, StoreError
-
-COUNT = "store/writes"
+from airfare.daemon.store import WRITES, Rows, Store, StoreError
 
 log = logging.getLogger(__name__)
 
@@ -23,7 +21,7 @@ class Mirror:
             raise StoreError(trouble)
         self.folder = folder
         self.disk_id = 0
-        self._copies = Store(folder), Store(second_folder)
+        self._copies = Store(folder, is_mirrored=True), Store(second_folder, is_mirrored=True)
         self._count = 0
         self._missing: list[dict[str, bytes | None]] = [{}, {}]  # the changes that each copy lacks
         self._turn = asyncio.Lock()
@@ -50,7 +48,7 @@ class Mirror:
         later = self._later(contents)
         rows, self.disk_id = dict(contents[later]), self._copies[later].disk_id
         self._missing = [_changes(each, rows) for each in contents]
-        self._count = int(rows.pop(COUNT, 0))
+        self._count = int(rows.pop(WRITES, 0))
         for store in self._copies:
             store.disk_id = self.disk_id
         return rows
@@ -71,17 +69,22 @@ class Mirror:
             store.close()
 
     def _later(self, contents: list[Rows]) -> int:
-        """Counts compare only between copies of one store. Otherwise the relay has run without its second copy."""
+        """Raises StoreError unless both are copies of one store, since only then do their counts compare."""
         first, second = self._copies
-        if first.is_as_left and contents[0] and first.disk_id != second.disk_id:
-            return 0
-        ranks = [(int(contents[n].get(COUNT, 0)), bool(contents[n]), self._copies[n].is_as_left) for n in (0, 1)]
+        if all(contents) and first.saved_id != second.saved_id:
+            raise StoreError(
+                f"{first.folder} and {second.folder} hold different stores. Empty the one that was not in use last"
+            )
+        ranks = [
+            (int(rows.get(WRITES, 0)), bool(rows), store.disk_id == store.saved_id)
+            for store, rows in zip(self._copies, contents, strict=True)
+        ]
         return ranks.index(max(ranks))
 
     async def _write_both(self, changes: Mapping[str, bytes | None]) -> bool:
         async with self._turn:
             self._count += 1
-            batches = [{**missing, **changes, COUNT: b"%d" % self._count} for missing in self._missing]
+            batches = [{**missing, **changes, WRITES: b"%d" % self._count} for missing in self._missing]
             results = await asyncio.gather(*map(Store.write, self._copies, batches))
             self._missing = [{} if ok else batch for ok, batch in zip(results, batches, strict=True)]
         return all(results)
