@@ -154,7 +154,8 @@ class Routers(Rooftops):
             await asyncio.gather(copy(reader, to_relay), copy(from_relay, writer))
 
     def _config(self, relay: str) -> str:
-        lines = [f'name = "{relay}"', 'key_file = "../mesh.key"', 'data_dir = "."', "one_disk = true"]
+        lines = [f'name = "{relay}"', 'key_file = "../mesh.key"', 'data_dir = "."']
+        lines += ["one_disk = true"] * (len(self.ports) == 1)  # Only then, since older releases refuse the setting.
         lines += ["[api]", f"port = {self.ports[relay]}", "[radio]", 'kind = "linux"', self.settings.get(relay, "")]
         for peer in self._valley.graph[relay]:
             link = self._valley.link_at[frozenset((relay, peer))]
