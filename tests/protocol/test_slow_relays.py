@@ -323,7 +323,8 @@ def test_a_steward_whose_plans_outlast_a_timeout_stalls_no_stream_and_refuses_no
     assert replies(lines)[-1].t > late.t + plan_s, "the start has waited for a slow plan"
 
 
-def fade_at_a_slow_steward(streams, call_s, share_left):
+def fade_at_a_slow_steward(streams, call_s, share_left, rival_mbps=None):
+    """With `rival_mbps`, a link of one other stream falls to that, so no guard can end the overload by itself."""
     ladder = tuple((100 * n, 20 + 20 * n**0.5) for n in range(1, 13))
     roofs = [f"c{n}" for n in range(streams // 30)]
     links = [
@@ -331,7 +332,10 @@ def fade_at_a_slow_steward(streams, call_s, share_left):
         *(link(("b", roof), 5 * streams) for roof in roofs),
     ]
     starts = [start(8 * n / streams, ("a", roofs[n % len(roofs)]), f"s{n}", "fine") for n in range(streams)]
-    scenario = mesh(links, *starts, duration_s=35, ladders={"fine": ladder}, control=Control(20, 5))
+    if rival_mbps:
+        links.append(link("zb", ((0, 100), (25, rival_mbps))))
+        starts.append(start(0, "zb"))
+    scenario = mesh(links, *starts, duration_s=35, ladders=LADDERS | {"fine": ladder}, control=Control(20, 5))
     return scenario, Simulation(scenario, Hazards(processors=(SlowProcessor("b", begin=20, call_s=call_s),))).finish()
 
 
@@ -353,3 +357,9 @@ def test_a_slow_steward_preempts_in_time_although_it_must_also_cut_every_other_s
 @pytest.mark.slow
 def test_a_steward_on_a_sixtieth_of_a_core_ends_an_overload_of_400_streams_within_2_s():
     assert "overload" not in check(*fade_at_a_slow_steward(400, 3e-5, share_left=0.08))
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/cutting-at-once.md")
+def test_a_steward_on_a_sixtieth_of_a_core_cuts_300_streams_within_2_s_for_a_rival_that_fades():
+    assert "overload" not in check(*fade_at_a_slow_steward(400, 3e-5, share_left=1, rival_mbps=2))
