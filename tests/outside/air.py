@@ -18,6 +18,7 @@ MUST_RESUME = 0.945
 OVERLOAD_S = 2
 ADMISSION_S = 6
 SEAT_S = 10
+STEWARD_TRIP_S = 1  # from a path to its steward, and back
 UNNAMED = "?"
 """Stands in a cause for a relay whose name the guard does not know."""
 
@@ -252,8 +253,16 @@ def preemption(history: History) -> Iterator[Case]:
             )
             yield Case(t, explained, f"{name} was preempted though nothing had changed near it: {cause}")
             if history.routes_known(since - RESUME_S, t):
-                load = _base_load(history, story, betters, since, t, RESUME_S)
+                others = [other for other in _admitted(history) if other is not story]
+                above = others if _is_newcomer(history, story, t) else betters
+                load = _base_load(history, story, above, since, t, RESUME_S)
                 yield Case(t, load > MAX_LOAD, f"{name} was preempted, yet fitted at {load:.1%}: {cause}")
+
+
+def _is_newcomer(history: History, story: Story, t: float) -> bool:
+    """A stream ranks last until news of its admission can have reached its stewards."""
+    hop_s = (history.valley.hop_delay_ms + history.valley.jitter_ms) / 1000
+    return t <= story.admitted + 2 * len(hops(history.route(story.stream))) * hop_s + STEWARD_TRIP_S
 
 
 def _own_links(history: History, story: Story, since: float, until: float) -> set[Pair]:

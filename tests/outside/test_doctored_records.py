@@ -564,3 +564,11 @@ def test_a_tie_between_routes_goes_to_the_neighbour_with_the_smallest_name():
     links = [Link(*ends, 36, 10, cost) for ends, cost in {"ac": 1, "cd": 2, "ab": 2, "bd": 1}.items()]
     valley = Valley([*"abcd"], links, [], reroutes=True)
     assert (valley.routes["a"]["d"], valley.route_without(set(), "a", "d")) == ([*"abd"], (*"abd",))
+
+
+@pytest.mark.parametrize(("after_s", "factor", "is_kept"), [(1, 0.15, True), (3, 0.15, False), (1, 0.9, False)])
+def test_a_stream_ranks_last_for_its_first_round_trip_but_is_preempted_only_for_lack_of_room(after_s, factor, is_kept):
+    record = honest()
+    record.faults.append(Fault("fade", ["b", "c"], 50.2, 55, factor=factor))
+    rival(record, "film", 50, 1000).grants.append((50.5 + after_s, grant(3, state="preempted", cause=FULL)))
+    assert all(case.kept for case in air.preemption(History(record))) is is_kept
