@@ -118,7 +118,6 @@ class Rooftops(Mesh):
         valley, port = self._valley, self.ports[relay]
         lines = [f'name = "{relay}"', 'key_file = "../mesh.key"', 'data_dir = "."']
         lines += [f"abandon_after_s = {valley.abandon_after_s}"]
-        lines += ["one_disk = true"] * (len(self.ports) == 1)  # Only then, since older releases refuse the setting.
         lines += ["[api]", f"port = {port}", self.api_settings.get(relay, "")]
         lines += ["[radio]", 'kind = "emulated"', f"port = {port}"]
         lines += [f"{key} = {value}" for key, value in valley.scenario(0)["control"].items()]

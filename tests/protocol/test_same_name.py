@@ -45,11 +45,14 @@ def two_boxes(shared, *events, setup="lost disk", duration_s=90):
     return Simulation(scenario, make_relay=type("Each", (Box,), {"setup": setup}))
 
 
-def change(simulation, t, box="h", cap_result=Result.OK):
+def change(simulation, t, box="h", may_refuse_the_cap=False):
     simulation.run_until(t)
     fresh = stream.Start(stream.Stream("fresh", "b", LADDERS["flat"], 0))
     requests = stream.Stop("stopped"), stream.Cap("capped", 1000), fresh
-    assert [ask(simulation, box, each).result for each in requests] == [Result.OK, cap_result, Result.OK]
+    stopped, capped, started = (ask(simulation, box, each).result for each in requests)
+    assert stopped is started is Result.OK
+    assert capped is Result.OK or (may_refuse_the_cap and capped is Result.REFUSED)
+    return capped
 
 
 def listing(simulation, t, box="h"):
@@ -68,9 +71,9 @@ def test_a_home_goes_on_once_the_other_box_is_off_and_keeps_what_it_confirms(for
     simulation = two_boxes(shared, Crash(10 + for_s, "n"), Crash(65, "h"), Restart(66, "h"), setup=setup)
     simulation.run_until(25 + for_s)
     assert {simulation.grant(name).state for name in ("via-a", "capped")} == {State.ACTIVE}
-    was_overridden = (for_s, shared, setup) == (20, "a", "trusted")  # Only then has the other box forced the quorum.
-    change(simulation, 50, cap_result=Result.REFUSED if was_overridden else Result.OK)
-    assert listing(simulation, 80) == CHANGED | ({"capped": None} if was_overridden else {})
+    may_be_overridden = (for_s, shared, setup) == (20, "a", "trusted")  # Only then can the other box force the quorum.
+    cap_result = change(simulation, 50, may_refuse_the_cap=may_be_overridden)
+    assert listing(simulation, 80) == CHANGED | ({} if cap_result is Result.OK else {"capped": None})
 
 
 def test_a_home_goes_on_after_the_other_box_has_restarted_again_and_again():

@@ -241,6 +241,7 @@ class Mesh:
             name=name,
             key_file=self.folder / "mesh.key",
             data_dir=self.folder / f"relay-{quote(name, safe='')}",
+            one_disk=True,
             location=location,
             radio=EmulatedSettings(port, host, **msgspec.structs.asdict(self.scenario.control)),
             api=ApiSettings(self.layout.host, port, self.folder / "api.token" if self.token else None),
