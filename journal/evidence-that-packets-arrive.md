@@ -36,7 +36,7 @@ Only the last was built. The others were rejected by reasoning.
 | through the home | packets from the sender's address and interface, before any firewall | a counter after the firewall |
 | a hop, a gap or an observer, and the next relay | the previous relay's report, twice a second | the same counter |
 | the last relay's LAN or uplink | that counter | ARP or neighbour discovery, asked again every 3 s |
-| a tail | that counter | an echo, or any packet from the viewer, if it has ever answered a ping |
+| a tail | that counter | an echo or any packet from the viewer, if it gave both before; and no word from its router that it is absent |
 
 A stream stalls after ten packets in a row, or three of TCP, over at least 0.9 s. A stalled sender sends nothing, so it is tried again after as long as the loss has lasted, between 2 and 7 s.
 That replaces the retries at 6, 13, 20 and 30 s and at news of rules. A repaired firewall used to be noticed in half a second, and other repairs in 30 s. Now all take at most 7 s.
@@ -46,6 +46,9 @@ That replaces the retries at 6, 13, 20 and 30 s and at news of rules. A repaired
 - **The last report of a burst arrives after its packets have left.** It counted as 50 lost packets, and one real loss seconds later would have stalled the stream. Reports now count only from 1.2 s after the last departure. This was found by reading, and `test_loss.py` has it.
 - **Ten packets are too many for TCP,** which sends three in its first six seconds of total loss.
 - **A flowtable, or a flush of our chains, hides packets that do pass,** while reports go on. A relay judges nothing while it has either. It cannot see other fast paths, which the documents already forbid.
+- **A viewer that has answered pings must go on answering.** The first version stalled it after 8 s of silence. A model's test then stalled working streams for good, behind a router that limits pings, and behind one that began to drop them between two streams. Now its own packets must have ended together with its echoes.
+- **`accept` in a chain ends its caller too.** Small TCP packets so skipped the record of flows, seemed to be translated, and excused all of their sender's drops. Every test had used UDP, or a drop between relays.
+- **A stand-in's echo hid its router's word** that the viewer was gone, since both pings had one nonce. That word now counts for a stream that is being sent.
 - **Asking a next relay's ARP entry again** would heal a changed MAC address sooner. It was left out, since three lost probes on a radio make the kernel drop base layers.
 
 ## Measured
@@ -60,7 +63,8 @@ On three shared cores, with `tests/radio/linux/arrival/test_watch.py -rP`. Each 
 | a former MAC address | 1.8 | never, and lost for about 40 s |
 | a gap that drops the large packets of TCP | 5.4 | never |
 | a viewer that has left its LAN | 7.1 | never |
-| a silent drop deep in a tail | 10.2 | never |
+| a silent drop deep in a tail, before a viewer that replies | 8.7 | never |
+| a viewer in a tail whose router cannot find it, from when its ARP entry lapses | 3.3, 3.6 | never, if the router answered pings |
 
 A home with 3,000 streams reads 9,000 counters. That took 90 ms of processor time, and takes 45 ms with a short cut in `parse_element`. At one reading in 0.9 s it is 5% of a core.
 A report has 7 bytes for each busy stream. A relay that carries no stream with a port has no table at all, where it had twelve hooks. The cost for each packet was not measured.
@@ -72,14 +76,11 @@ Each case has two worlds that look the same to every relay, in which the promise
 | case | the two worlds |
 | --- | --- |
 | W30: a public address that was never routed or listed | A start to a household that is off, and an upload to a server on the internet, differ only in digits that nothing at the gateway names. Silence afterwards is also what a server gives that only receives. Refusing both would end every upload that has a whole route. |
-| W44: a silent drop before a viewer that has never answered anything | A working stream of UDP to such a viewer also brings nothing back. |
+| W44: a silent drop before a viewer that sends nothing of its own | In the other world a firewall drops or limits only pings, and the stream arrives. Nothing comes back in either. |
 | W45: several such viewers lose their routes together | A router spares one error every few seconds, and each error is about one address. The others' silence is the same if they have their routes. |
 | W35: a dropped stream is `active` at each try | A firewall may choose by anything in a packet, so only the stream's own packets show that it has been mended. Without a try, a mended stream never resumes. |
 | W35: the last relay only observes | It may have no right to count packets, and no relay follows it. |
 | W35: the home's firewall drops packets that are not from the start's one source, or the stream names no port | They look like a stranger's, which the firewall is meant to drop. Counting them would let anyone stall a stream. |
-
-One choice is not forced. A viewer that has answered pings, and then answers none and sends nothing for 8 s of its stream, is stalled. In the other world a firewall has just begun to drop its pings, and those of its router.
-A wait is better than a wrong `active`, and any packet from the viewer ends it.
 
 An address with no host on the last relay's LAN is `active` until its first packets are sent. Asking first would add a wait to every start, and would refuse a stream whose viewer is still asleep.
 

@@ -93,6 +93,19 @@ def test_an_early_drop_of_one_viewers_packets_is_noticed_although_their_socket_s
         assert lost_after(at_home(*sessions), lambda: send_to(out, (V4, 5000), (V4, 5001)), sessions) == [True, False]
 
 
+def test_a_senders_small_tcp_packets_do_not_hide_the_drop_of_its_stream(bench, lost_after):
+    wall(bench.here, "output priority 0", f"udp dport {PORT} drop")
+    sessions = [session(4000, port=PORT), matched("film", 4000, protocol="tcp", destination_port=443)]
+
+    def send():
+        with socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as tcp:
+            tcp.connect_ex((V4, 443))
+        send_to(out, (V4, PORT))
+
+    with udp_socket(bench.here, V4) as out:
+        assert lost_after(at_home(*sessions), send, sessions) == [True, False]
+
+
 def test_nat_that_changes_a_streams_source_port_is_no_drop(bench, lost_after):
     wall(bench.here, "postrouting priority srcnat", "udp sport 8000 masquerade to :80", "nat")
     ours = matched("quic", 4000, protocol="udp", source_port=8000)

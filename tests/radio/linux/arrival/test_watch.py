@@ -87,6 +87,13 @@ class Row:
         before = len(self.traffic.arrivals())
         await until(lambda: len(self.traffic.arrivals()) > before + 100, "packets to arrive")
 
+    async def keep_replying(self):
+        with udp_socket(self.viewer, self.source) as out:
+            while True:
+                with contextlib.suppress(OSError):
+                    out.sendto(b"a receiver's report", (self.source, PORT + 1))
+                await asyncio.sleep(1)
+
     async def stalls_at(self, relay):
         def has_stalled():
             grant = self.sender.grant
@@ -196,26 +203,43 @@ def test_a_stream_runs_on_across_a_hop_that_loses_half_of_its_packets_while_it_s
     (row := Row(roofs)).play(story)
 
 
-def test_a_stream_stalls_while_a_router_deep_in_its_tail_drops_everything_in_silence(roofs):
+def test_a_stream_whose_viewer_replies_stalls_while_a_router_deep_in_its_tail_drops_everything_in_silence(roofs):
     async def story():
+        replying = asyncio.create_task(row.keep_replying())
+        await row.is_never_lost(6)
         wall(roofs["c"].namespace, "prerouting priority 0", "drop")
         await row.stalls_at("a")
         await stays(lambda: row.sender.grant.state is State.STALLED, 10)
         roofs["c"].namespace.run("nft delete table inet wall")
         await row.arrives()
+        replying.cancel()
 
     (row := Row(roofs, "Abc")).play(story)
 
 
-@pytest.mark.parametrize("evidence", ["returning packets", "nothing is sent"])
-def test_a_stream_runs_on_when_a_router_deep_in_its_tail_begins_to_drop_only_pings(roofs, evidence):
+@pytest.mark.parametrize("replies", [True, False], ids=["its viewer replies", "its viewer sends nothing"])
+def test_a_stream_runs_on_when_a_router_deep_in_its_tail_begins_to_drop_only_pings(roofs, replies):
     async def story():
+        replying = asyncio.create_task(row.keep_replying() if replies else asyncio.sleep(0))
+        await row.is_never_lost(4)
         wall(roofs["c"].namespace, "prerouting priority 0", "icmp type echo-request drop")
-        row.is_sending = evidence == "returning packets"
-        with udp_socket(row.viewer, row.source) as out:
-            for _ in range(16):
-                with contextlib.suppress(OSError):
-                    row.is_sending and out.sendto(b"a receiver's report", (row.source, PORT + 1))
-                await row.is_never_lost(1)
+        await row.is_never_lost(16)
+        replying.cancel()
 
     (row := Row(roofs, "Abc")).play(story)
+
+
+@pytest.mark.parametrize("ignores_pings", [0, 1])
+def test_a_stream_stalls_while_the_last_router_of_its_tail_cannot_find_its_viewer(roofs, ignores_pings):
+    async def story():
+        await row.is_never_lost(5)
+        row.viewer.run("tc qdisc replace dev eth0 root pfifo limit 0")
+        roofs["c"].namespace.run("ip neigh flush dev lan7")  # as it does by itself within a minute
+        await row.stalls_at("a")
+        await stays(lambda: row.sender.grant.state is State.STALLED, 10)
+        row.viewer.run("tc qdisc delete dev eth0 root")
+        await row.arrives()
+
+    row = Row(roofs, "Abc")
+    row.viewer.set("ipv4/icmp_echo_ignore_all", ignores_pings)
+    row.play(story)

@@ -96,6 +96,13 @@ def test_ten_viewers_that_answer_no_ping_are_all_cut_off_within_15_s(monkeypatch
     assert tail.cut_off_after(15, *viewers) == viewers
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a viewer who answers no ping")
+def test_a_viewer_that_has_answered_is_cut_off_when_a_router_drops_its_packets_in_silence(tail):
+    tail.cut_off_after(20, ANN)
+    tail.answering = {ROUTER}
+    assert tail.cut_off_after(60, ANN) == {ANN}
+
+
 def test_a_relay_that_is_late_in_sending_a_ping_does_not_count_that_as_its_round_trip(tail):
     tail.scout._pinger.send = lambda *arguments, **options: tail._ping(*arguments, **options) or 0.2
     viewer = tail.scout.destination(0, WAY, ENTRY, ANN)

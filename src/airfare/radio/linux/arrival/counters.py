@@ -113,7 +113,7 @@ def _rules() -> Ruleset:
     rules: defaultdict[str, list[str]] = defaultdict(list)
     sets = {}
     for name in "offered", "sent":  # A firewall rightly drops the last acknowledgements of a connection that has ended.
-        rules[name].append("meta l4proto tcp meta length < 200 accept")
+        rules[name].append("meta l4proto tcp meta length < 200 return")
     for version, ip in HEADERS.items():
         end = f"ipv{version}_addr . inet_service"
         senders, flows, translated = (f"{each}{version}" for each in ("senders", "flows", "translated"))

@@ -3,8 +3,8 @@
 A relay expects to pass on the packets that the previous relay reports having sent, and those that enter it from the
 stream's sender. If none of them leaves it, the stream has no route here. A relay that cannot count, such as one that
 only observes, hands the reports on, so the next one answers for both. Where a stream leaves the mesh, the machine that
-takes its packets must answer ARP or neighbour discovery. Behind plain routers, a viewer that has answered pings
-must go on answering, or send other packets. An idle stream loses nothing, and is never stalled.
+takes its packets must answer ARP or neighbour discovery. `replies` has the rule for a viewer behind plain routers.
+An idle stream loses nothing, and is never stalled.
 """
 
 import asyncio
@@ -13,12 +13,13 @@ import math
 import time
 from collections import defaultdict
 from collections.abc import Callable, Container, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from airfare.protocol.ports import RouteQuery
 from airfare.radio.linux.arrival.counters import Counters, Key, Point, Reading, Spot
 from airfare.radio.linux.arrival.exits import Exits
 from airfare.radio.linux.arrival.loss import Loss
+from airfare.radio.linux.arrival.replies import Replies
 from airfare.radio.linux.arrival.reports import Reports
 from airfare.radio.linux.forwarding import parse_address
 from airfare.radio.linux.kernel import Address, Kernel, KernelRoute
@@ -29,7 +30,6 @@ log = logging.getLogger(__name__)
 
 READ_S, SLOWEST_READ_S = 0.5, 0.95  # between readings of the counters
 READ_S_PER_STREAM = 0.0003  # within those bounds, to save processor time
-UNANSWERED_S = 8.0  # of sending to a viewer that has fallen silent, after which its stream stalls
 COMPLAIN_S = 60.0
 CHECK_S = 5.0  # between checks of the table's elements
 
@@ -42,8 +42,8 @@ class _Watched:
     left: Spot
     sent: Spot
     loss: Loss
-    returned: Spot | None = None  # once its viewer, behind a tail, has stopped answering pings
-    unanswered_s: float = 0  # for which it has been sent to that viewer since, with no packet coming back
+    returned: Spot | None = None  # once the stream has gone on by a tail
+    replies: Replies = field(default_factory=Replies)
 
     @property
     def spots(self) -> list[Spot]:
@@ -63,7 +63,7 @@ class Watch:
     def __init__(self, routing: Routing, kernel: Kernel, reports: Reports, *, may_count: bool) -> None:
         self.mesh: Sequence[str] = ()  # the names of the mesh interfaces
         self.report: Callable[[RoutedHop, Mapping[bytes, int]], None] = lambda *_: None
-        self.silent_viewers: Callable[[float], Container[Address]] = lambda _: ()  # that used to answer pings
+        self.doubted_viewers: Callable[[float], tuple[Container[Address], Container[Address]]] = lambda _: ((), ())
         self._routing, self._kernel, self._reports = routing, kernel, reports
         self._counters = Counters() if may_count else None
         self._exits = Exits(may_ask=may_count)
@@ -71,7 +71,7 @@ class Watch:
         self._exit_of: dict[RouteQuery, KernelRoute] = {}
         self._busy_exits: set[KernelRoute] = set()
         self._lost: set[RouteQuery] = set()
-        self._check_at = self._complain_at = self._judged_at = -math.inf
+        self._check_at = self._complain_at = -math.inf
         self._needed, self._has_exits = asyncio.Event(), asyncio.Event()
 
     def is_lost(self, query: RouteQuery, verdict: Verdict) -> bool:
@@ -109,7 +109,7 @@ class Watch:
             await self._counters.write(self.mesh)
 
     def _judge(self, now: float, reported: Mapping[tuple[str, bytes], int], reading: Reading | None) -> None:
-        lost, busy_exits, silent = set(), set(), self.silent_viewers(now)
+        lost, busy_exits, (silent, absent) = set(), set(), self.doubted_viewers(now)
         onward: dict[bytes, tuple[RoutedHop | None, int]] = {}
         for query, each in self._streams.items():
             if each is None:
@@ -119,35 +119,32 @@ class Watch:
                 if each.take(now, reading, sent) and (way := self._exit_of.get(query)):
                     busy_exits.add(way)
                 sent = reading.packets(each.sent) or 0
-            if each.key.to not in silent:
-                each.unanswered_s = 0
-            elif reading:
-                self._await_answer(each, reading, now - self._judged_at)
-            if each.loss.stalls(now) or each.unanswered_s >= UNANSWERED_S:
+            if each.returned:
+                each.replies.note(
+                    now,
+                    was_sent_to=bool(reading and sent),
+                    has_replied=bool(reading and reading.packets(each.returned)),
+                    is_silent=each.key.to in silent,
+                    is_absent=each.key.to in absent,
+                )
+            elif sent and self._counters and _is_a_tail(self._routing.hop_of(query)):
+                each.returned = each.key.at(Point.RETURNED)
+                self._counters.add([each.returned])
+            if each.loss.stalls(now) or each.replies.is_cut_off:
                 lost.add(query)
             elif sent and (hop := self._routing.hop_of(query)):
                 other, _ = onward.get(each.digest, (hop, 0))  # The counter cannot tell two streams' next hops apart.
                 onward[each.digest] = hop if hop == other else None, sent
-        self._busy_exits, self._judged_at = busy_exits, now
+        self._busy_exits = busy_exits
         self._note_lost(now, lost)
         self._report(onward)
-
-    def _await_answer(self, each: _Watched, reading: Reading, elapsed_s: float) -> None:
-        """A firewall may have begun to drop only pings, so any packet from the viewer will do in place of an echo."""
-        if each.returned is None and self._counters:
-            each.returned = each.key.at(Point.RETURNED)
-            self._counters.add([each.returned])
-        elif each.returned and reading.packets(each.returned):
-            each.unanswered_s = 0
-        elif reading.packets(each.sent):
-            each.unanswered_s += min(elapsed_s, SLOWEST_READ_S)
 
     def _note_lost(self, now: float, lost: set[RouteQuery]) -> None:
         if (new := next(iter(lost - self._lost), None)) and now >= self._complain_at:
             self._complain_at = now + COMPLAIN_S
             since = f" from {new.previous_hop}" if new.previous_hop else ""
-            is_past_us = (each := self._streams[new]) and each.unanswered_s >= UNANSWERED_S
-            fault = "the viewer no longer answers pings" if is_past_us else f"none{since} gets through this router"
+            is_past_us = (each := self._streams[new]) and each.replies.is_cut_off
+            fault = "the viewer no longer answers" if is_past_us else f"none{since} gets through this router"
             log.warning("a stream's packets to %s do not arrive: %s", new.to, fault)
         if lost != self._lost:
             self._lost = lost
@@ -201,6 +198,10 @@ class Watch:
                 log.warning("%s answers neither ARP nor neighbour discovery, so its streams stall", new.gateway)
             if self._exits.absent != before:
                 self._routing.note_news()
+
+
+def _is_a_tail(hop: RoutedHop | None) -> bool:
+    return bool(hop and hop.interface and not hop.interface.relay_named(hop.relay))
 
 
 def _exit_of(query: RouteQuery, verdict: Verdict) -> KernelRoute | None:

@@ -156,11 +156,10 @@ class PlainLinks:
             links[name] = replace(link, is_gap=name in far, is_tail=name not in far)
         return links
 
-    def silent_viewers(self, now: float) -> set[Address]:
-        """Those in tails that have stopped answering pings. If their first router has too, it may block pings."""
-        routers = self._scout.routers
-        in_doubt = (each for each in self._scout.destinations.values() if each.is_in_doubt(now))
-        return {each.address for each in in_doubt if not routers.get(each.way, each).answers_no_ping(now)}
+    def doubted_viewers(self, now: float) -> tuple[set[Address], set[Address]]:
+        """Those in tails that have stopped answering pings, and those that their routers cannot find."""
+        silent = {each.address for each in self._scout.destinations.values() if each.is_in_doubt(now)}
+        return silent, self._scout.absent(now)
 
     def inlets(self) -> list[Inlet]:
         """Plain routers pass on whatever their households have marked, so none of these is trusted."""

@@ -37,6 +37,8 @@ SEARCH_S = 5.0  # between looks for a relay that a target's pings pass
 TRIALS = 2  # in a row that bring no error, after which a mute target is taken to have a route again
 MOST_ASKED = 64  # targets behind one router, after a pause
 LEAST_ECHOES = 2  # from a relay, to show that a route has left it. One may just be the first that a firewall lets by
+ABSENT_S = 7.0  # for which a router's word stands that it cannot find a host
+MOST_QUESTIONS = 1024  # that may yet be answered so
 HOUSEHOLD_BITS = {4: 24, 6: 64}
 
 
@@ -60,6 +62,8 @@ class Scout:
         self._asker = Pinger(hears_errors=True)  # It repeats the pings to a target that has stopped answering.
         for each in self._asker.sockets.values():
             weakref.finalize(self, each.close)
+        self._questions: dict[bytes, Address] = {}  # what those pings were about, by nonce, oldest first
+        self._absent_at: dict[Address, float] = {}  # when a router last could not find each
         self._cut_off: set[Target] = set()
         self._paused: dict[KernelRoute, list[Target]] = {}  # Its silent targets get no pings, and then these are first.
         self._asked: list[list[Target]] = []  # the same, once the pause has ended
@@ -116,6 +120,9 @@ class Scout:
             # First, as routers send few errors. It asks about the address itself, since a stand-in may just be off.
             if asks_why and (to == target.address or self._stays_in_mesh(target.way, target.address)):
                 self._asker.send(target.way.interface, target.address, nonce, passes_relays=passes)
+                self._questions[nonce] = target.address
+                if len(self._questions) > MOST_QUESTIONS:
+                    del self._questions[next(iter(self._questions))]
             if passes and now >= target.searched_at + SEARCH_S:
                 target.searched_at = now
                 self._searches.append(os.urandom(NONCE_BYTES))
@@ -148,12 +155,19 @@ class Scout:
 
     def read_errors(self, now: float) -> None:
         for nonce, has_no_route in self._asker.unreachable():
+            if (address := self._questions.pop(nonce, None)) and not has_no_route:
+                self._absent_at[address] = now
             if (ping := self._out.get(nonce)) and (has_no_route or not ping.target.is_mute):
                 ping.target.unreachable_at, ping.target.trials_left = now, TRIALS * has_no_route
         if now >= self._pause_turns_at:
             self._judge_trials(asked_at=self._pause_turns_at - PAUSE_S)
             self._pause_turns_at = now + PAUSE_S
             self._settle_doubts(now)
+
+    def absent(self, now: float) -> set[Address]:
+        """The hosts that do not answer their routers' ARP or neighbour discovery, even if a stand-in answers us."""
+        self._absent_at = {address: at for address, at in self._absent_at.items() if now - at < ABSENT_S}
+        return set(self._absent_at)
 
     def take_losses(self, now: float) -> Iterator[Target]:
         """Yields a target for each ping that it has missed, although it answers others."""
@@ -172,6 +186,7 @@ class Scout:
         if (ping := self._out.pop(echo.nonce, None)) is None:
             return None
         target, relay = ping.target, None if echo.echoer is Echoer.DESTINATION else echo.source
+        self._absent_at.pop(ping.to, None)
         if router := self.routers.get(target.way):
             router.hear(now, router.address)
         if relay and ping.to != target.address:
