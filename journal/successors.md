@@ -16,6 +16,20 @@ But a viewer need not wait. A stream with a new name needs no absent replica, an
 
 I first meant to copy a cap under the number that it had on the successor. The two streams can be in different panels, whose numbers say nothing of their order.
 
+## A household's other streams
+
+A model-run test from outside found three more ways past a confirmed cap.
+
+| way | now |
+| --- | --- |
+| After `--trust-disk` the original takes no cap, so the copy of the successor's was refused. | `send` keeps its grants to that cap, and the origin replaces the stream. |
+| The origin lost power too, or an operator stopped the successor. The household's next stream had no cap, because the old one could not be read. | A stream's name has a hash of its household. While one is in doubt, the origin caps that household's other streams at their base layers. |
+| A household that was stopped just before the cut was served as soon as the origin was back. | The origin saves the time of each stop that it hears of. That write is not synced, so a machine that loses power and is back within 30 s can still miss one. |
+
+When the original is back, its relay grants it all its layers for up to a few seconds before the successor's cap has reached it. `send` yields none of those grants.
+
+A home that has lost its disk does not know the names of the streams in doubt. If the origin has restarted too, and so has no receipts to show, their caps apply only once a replica has been heard.
+
 ## Measured
 
 `experiments/viewers_after_a_power_cut.py 100 5 1 5` runs a real origin, 100 viewers and six relays, and kills all the relays for 5 s. One of the gateway's five replicas stays dead.

@@ -254,3 +254,80 @@ async def test_a_stream_that_takes_no_cap_since_its_home_trusted_its_disk_is_rep
         first = await stream_of(player)
         await until(lambda: home.grants[first].state.final)
         assert len(home.running()) == 1
+
+
+class Doubting(Home):
+    """After a power cut, it lists none of its earlier streams until a replica is back."""
+
+    def __init__(self, old):
+        super().__init__()
+        self.old, self.in_doubt = old, [name for name, grant in old.grants.items() if not grant.state.final]
+
+    async def _status(self, request):
+        status = {"name": "a", "ready": not self.in_doubt, "neighbours": {}, "replicas": ["b"], "links": []}
+        return web.json_response(status | {"price_total": 0, "dropped": {}, "in_doubt": self.in_doubt})
+
+    def hear_the_replica(self):
+        for table in "starts", "grants", "cap_of":
+            getattr(self, table).update(getattr(self.old, table))
+        self.in_doubt = []
+
+
+@pytest.fixture
+def quick_searches(monkeypatch):
+    for name, value in ("SWEEP_AFTER_S", (0,)), ("SECOND_LOOK_S", 0.05), ("CHECK_RELAY_EVERY_S", 0.05):
+        monkeypatch.setattr(f"airfare_video.viewers.bookings.{name}", value)
+
+
+async def before_a_power_cut(title, cap):
+    async with origin(title, old := Home(), terms=TERMS) as player:
+        old.cap_of[await stream_of(player)] = cap
+        running = dict(old.grants)
+    old.grants = running
+    return old
+
+
+@pytest.mark.parametrize("cap", [None, 1000])
+@in_a_loop
+async def test_a_household_whose_cap_cannot_be_read_gets_its_base_layer_until_it_can(title, quick_searches, cap):
+    async with origin(title, home := Doubting(await before_a_power_cut(title, cap)), terms=TERMS) as player:
+        name, neighbours = await stream_of(player), await stream_of(player, "/to/other/small.m4s")
+        assert (home.cap_in_force(name), home.cap_in_force(neighbours)) == (500, None)
+        home.hear_the_replica()
+        await until(lambda: home.cap_in_force(name) != 500)
+        assert home.caps == [500, cap]
+
+
+@in_a_loop
+async def test_a_cap_that_cannot_be_read_ends_for_good_when_its_household_stops_watching(title, monkeypatch):
+    monkeypatch.setattr("airfare_video.viewers.household.LINGER_S", 0)
+    old = await before_a_power_cut(title, 1000)
+    async with origin(title, home := Doubting(old), terms=TERMS) as player:
+        await stream_of(player), await player.post("/manifest.mpd")
+        await until(lambda: not home.running())
+        assert home.cap_in_force(await stream_of(player)) is None
+    async with origin(title, home := Doubting(old), terms=TERMS) as player:
+        assert home.cap_in_force(await stream_of(player)) is None
+
+
+@in_a_loop
+async def test_a_stop_turns_its_household_away_after_a_restart_although_the_relay_cannot_list_it(title):
+    async with origin(title, old := Home(), terms=TERMS) as player:
+        await stream_of(player)
+        old.grant(State.STOPPED)
+        await until_told(player, "Airfare-State", "stopped")
+    async with origin(title, Doubting(old), terms=TERMS) as player:
+        assert (await player.head("/small.m4s")).status == 410
+
+
+@in_a_loop
+async def test_a_cap_that_cannot_be_read_still_counts_when_its_stream_has_a_stop_that_cannot_be_saved(title):
+    class Stopping(Doubting):
+        async def _status(self, request):
+            status = {"name": "a", "ready": True, "neighbours": {}, "replicas": ["b"], "links": [], "price_total": 0}
+            return web.json_response(status | {"dropped": {}, "missing_voters": ["c"]})
+
+    old = await before_a_power_cut(title, 1000)
+    for home in Doubting(old), Stopping(old):
+        async with origin(title, home, terms=TERMS) as player:
+            assert home.cap_in_force(await stream_of(player)) == 500

@@ -24,6 +24,7 @@ from airfare_video.tasks import beside
 from airfare_video.viewers.booking import Booking, Place, Status, Terms
 from airfare_video.viewers.bookings import Bookings
 from airfare_video.viewers.interventions import Interventions, Names
+from airfare_video.viewers.unread import UnreadStreams
 from tests.video.home import Home, _reply, fetch, in_a_loop, origin, root, server, until, until_told
 from tests.video.titles import MANIFEST, segment, write_title
 
@@ -464,9 +465,11 @@ async def test_a_cap_that_had_no_answer_is_lifted_when_it_is_no_longer_wanted(mo
             booking.cap = None
             raise Unreachable("its answer was lost")
 
-    interventions = Interventions(Names(""), Memory())
+    interventions, unread = Interventions(Names(""), Memory()), UnreadStreams(Names(""), Memory())
     async with LosesAnswers("127.0.0.1:9") as client:
-        booking = Booking(client, Stream("film", "b", ((500, 55), (1000, 70)), 0), 1, lambda: None, interventions)
+        booking = Booking(
+            client, Stream("film", "b", ((500, 55), (1000, 70)), 0), 1, lambda: None, interventions, unread
+        )
         booking.cap, client.stop_soon = 500, lambda *_: asyncio.create_task(asyncio.sleep(0))
         await until(lambda: caps[:2] == [pytest.approx(500, abs=0.01), None])
         booking.release()

@@ -21,6 +21,7 @@ from airfare_video.viewers.booking import (
     Terms,
 )
 from airfare_video.viewers.interventions import Interventions, Names, Recipient, Viewing, asker_of, original_of
+from airfare_video.viewers.unread import UnreadStreams
 
 log = logging.getLogger(__name__)
 
@@ -47,6 +48,8 @@ class Bookings:
         self._names = Names(terms.origin)
         self.memory = Memory(terms.origin)
         self._interventions = Interventions(self._names, self.memory)
+        self._unread = UnreadStreams(self._names, self.memory)
+        self._relay_lists_all = False
         self._last_looks: dict[str, asyncio.Task[None]] = {}
         self._looking = asyncio.Semaphore(LAST_LOOKS_AT_ONCE)
         self._may_list_more, self._check_is_due = asyncio.Event(), asyncio.Event()
@@ -79,6 +82,8 @@ class Bookings:
             held = [booking for booking in self._starting() if not self.may_start_early(booking)]
             self.relay_trouble = None if status.ready or status.replicas else f"{relay} is still catching up."
             self.relay_shapes, self._relay_was_up_at = status.shapes, asked_at
+            self._relay_lists_all = status.ready and not status.missing_voters
+            self._unread.note_doubts(status.in_doubt)
             awaited = status.ready, status.in_doubt, status.missing_voters, status.unread
             if self._awaited_by_relay not in (None, awaited):
                 self._may_list_more.set()
@@ -144,15 +149,19 @@ class Bookings:
         """For each of the origin's streams that runs with no booking, whether it is followed."""
         while True:
             with suppress(ClientError):
+                is_complete = self._relay_lists_all
                 sessions = await self._client.sessions(partial=True)
                 break
             await asyncio.sleep(CHECK_RELAY_EVERY_S)
+        listed = {each.stream.name for each in sessions}
         known = {booking.stream.name for booking in self._running.values()} | self._last_looks.keys()
         sessions = [each for each in sessions if self._names.parse(each.stream.name)]
         sessions = [each for each in sessions if each.stream.name not in known]
         for session in sorted(sessions, key=lambda each: each.stream.name.rpartition("-")[2], reverse=True):
             self._interventions.note(session)
-        self._interventions.forget_old({booking.recipient for booking in self._running.values()})
+        in_use = {booking.recipient for booking in self._running.values()}
+        self._interventions.forget_old(in_use)
+        self._unread.note_listing(listed, is_complete, in_use)
         strays = (each for each in sessions if not (each.grant.state.final or original_of(each.stream.name) in known))
         return {each.stream.name: each.followed for each in strays}
 
@@ -194,7 +203,8 @@ class Bookings:
             self.memory.put(booking.recipient, needs_air)
 
     def note_leaving(self, place: Place) -> None:
-        self._interventions.note_leaving(Recipient.at(place.address, place.to))
+        self._interventions.note_leaving(recipient := Recipient.at(place.address, place.to))
+        self._unread.note_leaving(recipient)
 
     def make(
         self,
@@ -206,13 +216,15 @@ class Bookings:
         replaces: Booking | None = None,
     ) -> Booking:
         weight = self.terms.weight_for(audience)
-        its = self._interventions[Recipient.at(place.address, place.to)]
-        name = self._names.new(its.has_left, is_after_stop=its.stopped_serial >= max(its.resumed_serial, 1))
+        its = self._interventions[recipient := Recipient.at(place.address, place.to)]
+        name = self._names.new(recipient, its.has_left, is_after_stop=its.stopped_serial >= max(its.resumed_serial, 1))
         match = Match("tcp", source_port=place.server_port, destination=place.address, borrows=Borrowing.FIRST)
         stream = Stream(name, place.to, ladder, asked_at, self.terms.priority, weight, match=match)
         if replaces and (viewing := self.memory.get(replaces.stream.name, Viewing)):
             self.memory.put(name, viewing)
-        booking = Booking(self._client, stream, audience, on_change, self._interventions, replaces, self._startup)
+        booking = Booking(
+            self._client, stream, audience, on_change, self._interventions, self._unread, replaces, self._startup
+        )
         self._running[booking.task] = booking
         booking.task.add_done_callback(self._on_ended)
         if self.relay_shapes:

@@ -2,8 +2,8 @@
 
 All of it can be rebuilt from the relay's listing and from the origin's `Memory`, so it outlasts the origin's restart:
 
-- A stream's name says which origin and which run started it, and in what order. It also marks the first stream
-  after an operator's stop has had its time.
+- A stream's name says which origin and which run started it, for whom, and in what order. It also marks the first
+  stream after an operator's stop has had its time.
 - The origin stops its streams with their askers, so a stop with none is an operator's.
 - The origin caps its streams with its own numbers, which never replace an operator's cap. A copy of an operator's cap
   has its `Limit.rank` as that number.
@@ -38,16 +38,16 @@ class Names:
 
     def __init__(self, origin: str) -> None:
         prefix = f"video-{hashlib.sha256((origin or secrets.token_hex()).encode()).hexdigest()[:16]}-"
-        rest = "[0-9a-f]{8}-(?P<serial>[0-9a-f]{12})(?P<afresh>n?)(?P<after_stop>s?)"
+        rest = "[0-9a-f]{8}(?P<household>[0-9a-f]{6})?-(?P<serial>[0-9a-f]{12})(?P<afresh>n?)(?P<after_stop>s?)"
         rest += f"({SUCCESSOR_MARK}[0-9a-f]+)?"
         self.parse = re.compile(prefix + rest).fullmatch
         self.of_this_run = prefix + secrets.token_hex(4)
         self.serial = max(LEAST_RANK, time.time_ns() // 10**6)  # the highest so far, of any run that is known
 
-    def new(self, is_afresh: bool, is_after_stop: bool = False) -> str:
+    def new(self, recipient: "Recipient", is_afresh: bool, is_after_stop: bool = False) -> str:
         """`is_afresh` says that the household has stopped watching since its earlier streams."""
         self.serial += 1
-        return f"{self.of_this_run}-{self.serial:012x}{'n' * is_afresh}{'s' * is_after_stop}"
+        return f"{self.of_this_run}{recipient.digest}-{self.serial:012x}{'n' * is_afresh}{'s' * is_after_stop}"
 
 
 def asker_of(name: str) -> int:
@@ -73,6 +73,10 @@ class Recipient(NamedTuple):
         except ValueError:
             return cls(address, to)
         return cls(address, None)  # It is whichever of the household's addresses asked first.
+
+    @property
+    def digest(self) -> str:
+        return hashlib.sha256(ascii(tuple(self)).encode()).hexdigest()[:6]
 
     @classmethod
     def of(cls, stream: Stream) -> "Recipient":
@@ -158,6 +162,16 @@ class Interventions:
         its.resumed_serial = max(its.resumed_serial, serial if name["after_stop"] else 0)
         if is_operators_stop(session.grant) and its.stopped_serial < serial >= its.resumed_serial:
             its.stopped_at, its.stopped_serial = time.monotonic() - (session.ended_s or 0), serial
+
+    def note_stop(self, recipient: Recipient) -> None:
+        """It is saved, since after a power cut the relay may be unable to list the stream."""
+        self._memory.put(("stopped", *recipient), time.time())
+
+    def stopped_at(self, recipient: Recipient) -> float:
+        """When an operator last stopped a stream of that household, on the monotonic clock."""
+        its = self[recipient]
+        saved_s = time.time() - (self._memory.get(("stopped", *recipient), float) or -math.inf)
+        return its.stopped_at if its.stopped_serial or its.last_name or saved_s < 0 else time.monotonic() - saved_s
 
     def note_admission(self, stream: Stream) -> None:
         its = self[Recipient.of(stream)]
