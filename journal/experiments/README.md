@@ -68,4 +68,4 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 | `every-written-start-is-admitted.patch` | a recovered home ranks every saved start | [an-interrupted-start-was-never-answered](../bugs/an-interrupted-start-was-never-answered.md) |
 | `every-restart-waits.patch` | a restarted home waits for every former neighbour | [ten-minutes-passed-for-evidence](../bugs/ten-minutes-passed-for-evidence.md) |
 | `leases-for-both-directions.patch` | a lease on a slow route needs both directions of each link | [a-stale-rate-on-slow-hops](../bugs/a-stale-rate-on-slow-hops.md) |
-
+| `preempt-without-waiting.patch` | no preemption waits for a roll call, or for the other end of a link | [cutting-at-once](../cutting-at-once.md) |
