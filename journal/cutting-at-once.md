@@ -16,7 +16,7 @@ All figures are from the simulator under a rooftop's rules, with one run for eac
 We expected 9% more switches, and the evenings had fewer. The first storm also has two late starts in every version.
 
 **One run of that storm broke the 2 s.** At `657665a1`, between the last two rows, a group of two links was over its limit for 3.8 s from 38.9 s on, with no fault. Its capacity fell to a third in 4 s, while its conflicts came and went. The steward kept cutting, but for 3 s its count of cuts stayed at one, so the margin never widened.
-The cause is not found, and neither is it known whether the grace avoided it. Small changes of timing hide it, so it has no test. Its picture was 0.927, so the spread of that storm's pictures may be chance.
+Putting the make-up cuts back for those seconds changed nothing. The likely cause is that ordinary plans kept lowering layers just enough, so that no cut with a margin was ever ordered. That is not confirmed, and it is not known whether the grace avoided it. Small changes of timing hide it, so it has no test. Its picture was 0.927, so the spread of that storm's pictures may be chance.
 
 Two marginal tests of late starts after an outage (`test_late_answers.py`) passed before these changes and not after. The first turned with the second row. That is not traced.
 
