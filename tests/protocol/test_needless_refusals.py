@@ -7,7 +7,7 @@ import pytest
 from airfare.protocol.flows.pulses import Pulses
 from airfare.protocol.ports import Answer
 from airfare_lab.audit import check
-from airfare_lab.scenario import Control, Crash, Hearing, Pause, Restart, Resume
+from airfare_lab.scenario import Control, Crash, Heal, Hearing, Partition, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Hazards, OneWayLoss
 from tests.protocol.meshes import chain, kept_promises, link, mesh, replies, start
@@ -64,6 +64,12 @@ def test_a_start_that_fits_is_not_refused_in_a_loss_of_7_s_on_any_link_either_wa
 
 def test_a_start_that_fits_is_not_refused_although_its_link_loses_every_datagram_one_way_until_its_answer_is_due():
     assert not is_refused_in_a_loss("cb", 12)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/refused-for-a-short-silence.md")
+def test_a_start_that_fits_is_not_refused_although_its_link_loses_the_beacons_too_for_9_s():
+    scenario = mesh(chain("abc"), start(5, "ac"), Partition(5, ("c",)), Heal(14), duration_s=20)
+    assert [reply.result for reply in replies(Simulation(scenario).finish())] == ["ok"]
 
 
 def on_saturated_cores(seed, longest_s):

@@ -50,7 +50,8 @@ async def test_another_server_gets_no_credentials_and_cannot_have_them_sent_back
         origin(with_login(url), Home()) as player,
     ):
         back = leading_to(f"{url}videos/c.ts", f"{other}b.ts")
-        await player.get(leading_to(str(back)), headers={"Authorization": "Bearer viewer"})
+        response = await player.get(leading_to(str(back)), headers={"Authorization": "Bearer viewer"})
+        assert (response.status, "Open the video again" in await response.text()) == (404, True)  # It shows no rate.
     assert asked == [("/videos/a.ts", True), ("/b.ts", False), ("/videos/c.ts", False)]
 
 

@@ -56,3 +56,17 @@ def test_an_open_bug_is_mended(path):
         pytest.fail(f"more than the known bug: {found}")
     assert not found
     assert not any(play(path, seed) for seed in range(1, 9))  # Otherwise its own seed has only missed the bug.
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "name",
+    [
+        "start-is-not-admitted-after-a-fade-on-hops-of-400-ms",
+        "stream-whose-relay-crashes-after-a-fade-is-not-left-thinned-to-nothing",
+    ],
+)
+def test_a_bug_that_needs_very_slow_hops_stays_mended_where_their_starts_are_admitted(name, monkeypatch):
+    """These starts are now refused as too far. A route can become as slow after an admission, so a patch stands in."""
+    monkeypatch.setattr("airfare.protocol.flows.head_end.HeadEnd._judge_delay", lambda *_: None)
+    assert not play(SCENARIOS / f"{name}.json")

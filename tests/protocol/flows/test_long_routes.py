@@ -130,6 +130,16 @@ def test_a_fade_at_the_end_of_a_route_that_has_become_slow_overloads_it_for_unde
     assert "overload" not in check(simulation.scenario, simulation.finish())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a long round trip is taken for a queue toward the home")
+@pytest.mark.parametrize(("hops", "hop_ms"), [(1, 1100), (3, 400)])
+def test_a_stream_runs_on_when_its_hops_slow_down_both_ways_and_news_still_crosses_them_in_time(hops, hop_ms):
+    simulation = Simulation(mesh(chain(RELAYS[: hops + 1]), start(0, "a" + RELAYS[hops]), control=QUICK[1]))
+    simulation.run_until(10)
+    set_control(simulation, Control(hop_ms, 0))
+    simulation.run_until(30)
+    assert simulation.grant("s").state is State.ACTIVE
+
+
 @pytest.mark.parametrize("control", QUICK)
 def test_a_dead_branch_stalls_no_stream_on_sixteen_hops_beside_it(control):
     links = [*chain(RELAYS), *chain("cBCDEFGHIJKLMNO"), link("hx")]
