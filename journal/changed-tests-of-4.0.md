@@ -1,0 +1,57 @@
+# The changed tests of 4.0
+
+This page judges each change since `017e4e53` to an existing fault test, checker, audit, judge, model, mutant or saved scenario. It is model-reviewed, by a model that wrote none of the changes. The last commit reviewed is `2de47c37`.
+
+The reviewer read the whole difference, and ran a few old tests against the new code. It ran no model and no mutant. A row covers all the cases that changed for one reason.
+A change is *as strict* if what was confirmed still stands, and what waits or is refused is checked exactly. [The claims that an item is no longer wrong](which-wrong-answers-no-design-avoids.md) are judged separately.
+
+No passing test was given the mark of an expected failure. But the first three below now accept what they used to forbid, and the fourth lost its hardest cases.
+
+## Looser
+
+| test or checker | what changed | what was done |
+| --- | --- | --- |
+| `zones/test_deep_fades.py`, three quick falls | A stream that fits may be preempted once, for up to 3.5 s. The old test fails on all three seeds. It was traded for an overload that now ends in time. | Left. It is a case of W20, a preemption in vain. |
+| `audit/preemption.py` and `outside/air.py` | A new excuse: for a round trip and a second, a new stream may give way to any other. It must still lack room, and resume. The promise of preemption is weaker to match. | Left. Without it an overload outlasts 2 s. |
+| `test_reopening.py`, a rival that came into range during an outage | It demanded that the seat was kept, and now expects the start to take it. The old test fails in one of its two cases. Its radio heard the dead, which no real one does. | Left. It is a case of W13, a forgotten seat. |
+| Slow hops in `test_breaks.py`, `test_pulses.py`, `test_hard_cases.py`, `test_long_routes.py`, `test_late_stalls.py`, `test_changed_routes.py` and `outside/directed.py` | Their delays were lowered to what is still admitted. The old ones must now be refused, which is checked. But nothing showed that an admitted stream now stalls on one hop of 1.1 s, two of 0.6 s, three of 0.4 s, five of 0.3 s or seven of 0.25 s. All five ran before. | A new expected failure shows it. |
+| `audit/admission.py` | It excuses a refusal on any route that is too slow by the new measure, and not only on over eight hops. Nothing changes for hops of up to 180 ms. | Left. A refusal breaks no promise. |
+| `test_recovery.py`, a rank that no disk has | The expected failure became a test that expects the loss, and the promise gained an exception. | Left. W24, the lost rank, is not fixed by it. |
+| `verify/ledger/world.py`, one neighbour is enough | A new excuse: the home may wait for a witness after it has given a neighbour up, or one was renamed. `--trust-disk` must then end the wait. | Left. The wait replaces a lost stream. |
+| Two saved scenarios with hops of 400 and 450 ms | Their files are unchanged, but starts in them are now refused. One had no stream left, so it tested nothing. | Mended. They also run with those starts admitted. |
+| `test_needless_refusals.py`, a loss of 12 s | Its expected failure passes only because a loss now spares the beacons. The known issue had no test left. | Mended, with an expected failure that loses them too. |
+| `ledger/test_one_history.py`, which replaces `test_order_of_caps.py` | It took any answer to a cap. Its first `--trust-disk` of two overrode nothing, so two overrides in a row were untested here. | Mended. It demands each answer, and has that case, which passes. |
+| `video/test_redirects.py` | It no longer looked at the answer. | Mended. |
+
+## As strict
+
+| test or checker | why |
+| --- | --- |
+| 26 caps after `--trust-disk`, in `ledger/` and `test_same_name.py` | They demand exactly `overridden`, and that the earlier cap stands. Most also confirm a new stream's cap. Three helpers have a crash where they had a power cut, since their first cap must be confirmed. |
+| `test_same_name.py`, one race | It takes either answer, and demands the listing that matches. |
+| `test_unheard_neighbours.py` | The start that used to be lost now waits. Both ways out of the wait are tested. |
+| `test_spare_boxes.py` | It has more cases, and two expected failures pass. The new one is the rest of the same bug. |
+| `verify/ledger`: `Overriding`, the judge and the choice of replicas | A refusal is wrong without an override. A cap stands exactly if it was not refused. |
+| `test_tails.py`, and the harnesses that consent to one disk | The assertion is the same, with the product's default. |
+| `test_refused_retries.py`, `test_proxies.py`, `test_ordering.py`, `test_interrupted_starts.py` | The list of refused names is gone. Real relays now show that a late start does not run, even after a restore. |
+| About 30 interrupted starts, in `test_recovery.py` and `test_order_of_requests.py` | A repeat gets `ok` where it got 503. Nobody is preempted before that, and rank decides afterwards. The earlier review asked for this design. |
+| The fixtures for beacons, and the harnesses of two boxes and old releases | Every radio has beacons now. The assertions are the same. |
+| `test_no_way_round.py` | A start waits for as long as beacons come, and is admitted within 5 s afterwards. Two long-dead relays keep no seat, with a clean audit. The deleted loss of 90 s was a duplicate. |
+| `test_waits.py`, `test_waiting_crowds.py`, and three scenarios of dips | The limits are tighter, and the scenarios must now be clean. |
+| `test_eviction.py` and `test_seats.py` | Their times follow the moment at which the fault is aimed. Both still assert that they hit it. |
+| Two deleted tests, of a radio with no beacons and of one that hears a dead relay | Neither radio exists. |
+| The grace, in `test_grace.py`, `test_shell_rules.py` and `test_allocator.py` | It is gone, and cuts must come sooner. A slight dip now costs a layer, which no promise forbids. |
+| `test_pending_starts_in_a_fade.py` | Overloads must end in 2 s, where they had 3 and 4.5 s. It relies on the audit's excuse above. |
+| `test_steady_state.py` | Its wobble was changed, and one old case does fail. But there the layer is granted at 15.8 s, with a clean audit, so that case no longer tested a late change. |
+| Expected failures that pass with the same assertions | They only lost their marks. Those of `test_slow_relays.py` and `test_autorate.py` gained a harder case that still fails. |
+| `test_drops.py`, `test_forwarding.py`, `test_open_bugs.py` and `test_figures.py` | Each case has a successor in `arrival/`, `test_cut_off.py`, `test_senders.py` or `test_first_hops.py`, mostly with real relays. |
+| `test_busy_home.py` | The old collector is gone. |
+| `map/test_directory.py` | It demands `unknown` where there is no witness. |
+| `video/`: revisions, links from the master playlist, and segments that show their rate | The faults and assertions are the same. A household is never between two streams, so that test went. |
+| `outside/`, without `unanswered` | The relay ignored that field, and the doctored records still fail. |
+| The mutants, `verify/zones`, `verify/books`, `verify/adversary` and `chaos/watched.py` | They follow the code. One mutant went with its line, and three are new. |
+
+## A wrong guess
+
+A start beside a partitioned rival is now admitted after 23 s. Before, it waited for the heal and was then refused. That looked like the squeezed start of W8 again.
+But in the lab a partition ends the interference too, so the start fits, and the heal is a new conflict. A rival that still interferes while none of its beacons arrives is W40, which stays Wrong.
