@@ -3,9 +3,10 @@
 import asyncio
 import json
 import sys
-from types import SimpleNamespace
 
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import make_mocked_request
 from prometheus_client.parser import text_string_to_metric_families
 
 from airfare.daemon import api
@@ -46,7 +47,11 @@ def calls_of_the_longest_turn(tmp_path, simulation, story):
         radio, enforcer = build_radio(settings.config)
         shell = Shell("g", settings.keys, store, radio, enforcer, Tally(), trust_disk=False, abandon_after_s=300)
         shell.relay, enforcer.delivered_kbps = simulation.relay("g"), lambda _: 400
-        task = asyncio.create_task(story(SimpleNamespace(app={api.SHELL: shell, api.SETTINGS: settings}, query={})))
+        app = web.Application()
+        app[api.SHELL], app[api.SETTINGS] = shell, settings
+        app.freeze()
+        request = make_mocked_request("GET", "/", app=app)
+        task = asyncio.create_task(story(request))
         sys.setprofile(count)
         try:
             while not task.done():
@@ -61,13 +66,24 @@ def calls_of_the_longest_turn(tmp_path, simulation, story):
     return max(calls)
 
 
+async def listed(request):
+    parts = []
+
+    async def write(part):
+        parts.append(part)
+
+    request.writer.write = write
+    await api.sessions(request)
+    return b"".join(parts)
+
+
 def test_a_listing_a_summary_and_a_scrape_at_once_are_complete_and_take_only_short_turns(tmp_path):
     async def story(request):
-        responses.extend(await asyncio.gather(api.sessions(request), api.summary(request), api.metrics(request)))
+        responses.extend(await asyncio.gather(listed(request), api.summary(request), api.metrics(request)))
 
     responses = []
     assert calls_of_the_longest_turn(tmp_path, large_gateway(STREAMS, STOPS), story) * CALL_S < LONGEST_TURN_S
-    listing, summary, scrape = (response.body for response in responses)
+    listing, summary, scrape = responses[0], responses[1].body, responses[2].body
     assert len(json.loads(listing)) == len(json.loads(summary)["streams"]) == STREAMS + STOPS
     families = {family.name: family for family in text_string_to_metric_families(scrape.decode())}
     states = {sample.labels["state"]: sample.value for sample in families["airfare_streams"].samples}
@@ -77,15 +93,15 @@ def test_a_listing_a_summary_and_a_scrape_at_once_are_complete_and_take_only_sho
 
 def test_a_listing_shows_the_instant_at_which_it_began(tmp_path):
     async def story(request):
-        listing = asyncio.create_task(api.sessions(request))
+        listing = asyncio.create_task(listed(request))
         await asyncio.sleep(0)
         assert not listing.done()
         ask(simulation, "g", Stop("s599"))
-        states.extend(each["grant"]["state"] for each in json.loads((await listing).body))
+        states.extend(each["grant"]["state"] for each in json.loads(await listing))
 
-    simulation, states = large_gateway(600, 10), []
+    simulation, states = large_gateway(600, 424), []
     calls_of_the_longest_turn(tmp_path, simulation, story)
-    assert states == ["active"] * 600 + ["stopped"] * 10
+    assert states == ["active"] * 600 + ["stopped"] * 424
 
 
 def test_a_family_that_is_written_in_pages_is_one_family_with_every_sample(tmp_path, monkeypatch):

@@ -1,4 +1,5 @@
 import contextlib
+import errno
 import os
 import socket
 import struct
@@ -33,6 +34,12 @@ def test_a_refusal_is_reported_after_earlier_answers_have_overflowed_the_socket(
         with pytest.raises(OSError, match="No buffer space"):
             netlink.together([missing_interface] * 1000)
         assert isinstance(netlink.together([missing_interface])[0], OSError)
+
+
+def test_every_refusal_of_a_large_batch_of_changes_is_reported():
+    missing_interface = Request(GET_LINK, 0, struct.pack("=4xi8x", 2**30))
+    with contextlib.closing(Netlink(ROUTE)) as netlink:
+        assert [each.errno for each in netlink.each_change([missing_interface] * 2000)] == [errno.ENODEV] * 2000
 
 
 @pytest.mark.parametrize(("machine", "option"), [("mips", 31), ("mips64", 31), ("armv7l", 32), ("x86_64", 32)])

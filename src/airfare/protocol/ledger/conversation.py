@@ -9,6 +9,7 @@ from airfare.protocol.ledger.constants import (
     BUCKET_ROWS,
     CATCH_UP_PAGES,
     MAX_KEPT_EPOCH,
+    MAX_LEARNED,
     WANTED_ROWS,
     WINDOW,
 )
@@ -59,7 +60,7 @@ class Conversation:
     def read(self) -> None:
         pipe, book = self._pipe, self._book
         windows = pipe.received // (WINDOW // 4)
-        for message in pipe.receive(self._facts):
+        for message in pipe.receive(self._facts, is_full=lambda: len(book.changed) >= MAX_LEARNED):
             if isinstance(message, Fact):
                 pipe.is_broken = _epoch_of(message) > max(MAX_KEPT_EPOCH, book.epoch)
                 if not pipe.is_broken:

@@ -23,6 +23,7 @@ _DUMP_INTERRUPTED = 0x10  # what was being listed changed meanwhile, so the list
 _SOL_NETLINK, _STRICT = 270, 12
 _USUAL_BUFFER_BYTES = 100_000
 _REQUESTS_AT_ONCE = 32  # Their answers must fit in the receive buffer together.
+_CHANGES_AT_ONCE = 768  # They are answered only if they are refused, and must fit in the usual send buffer.
 _PATIENCE_S = 2.0
 _DUMP_ATTEMPTS = 5
 
@@ -65,6 +66,21 @@ class Netlink:
         """Returns the answer to each request, or its refusal, or None for a change that was made."""
         batches = (requests[at : at + _REQUESTS_AT_ONCE] for at in range(0, len(requests), _REQUESTS_AT_ONCE))
         return [answer for batch in batches for answer in self.together(batch)]
+
+    def each_change(self, requests: Sequence[Request]) -> list[bytes | OSError | None]:
+        """Like `each`, for changes that do no harm if they are repeated.
+
+        It makes far fewer system calls. After each, this thread waits 5 ms for the interpreter's lock in a busy relay.
+        """
+        answers: list[bytes | OSError | None] = []
+        for batch in (requests[at : at + _CHANGES_AT_ONCE] for at in range(0, len(requests), _CHANGES_AT_ONCE)):
+            try:
+                answers += self.together(batch)
+            except OSError as error:
+                if error.errno != errno.ENOBUFS:
+                    raise
+                answers += self.each(batch)  # So many were refused that some of the refusals were lost.
+        return answers
 
     def together(self, requests: Sequence[Request]) -> list[bytes | OSError | None]:
         """Like `each`, in one write. The kernel works within that write, so all its answers are there afterwards."""

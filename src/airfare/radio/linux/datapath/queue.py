@@ -263,7 +263,7 @@ class Queue:
         return await self._channel.read(partial(_read_counts, self._held.requests, numbers))
 
     async def _send(self, requests: Sequence[Request]) -> list[bytes | OSError | None]:
-        return await self._channel.change(lambda netlink: netlink.each(requests)) if requests else []
+        return await self._channel.change(lambda netlink: netlink.each_change(requests)) if requests else []
 
 
 def sent_bytes(queues: Collection[Queue], numbers: Iterable[int]) -> dict[int, int]:
