@@ -43,6 +43,7 @@ from benchmarks.villages import GATEWAY, Layout, LinuxVillages, Villages
 
 MOST_MB = 250
 STAY_SPREAD = 1.0  # of the logarithm of a viewer's stay
+KICK_OFF = 3  # the first viewers arrive this many times as fast
 CAPPING = 0.3  # the share of viewers who cap their stream
 STALL_S = 3  # a stall may be reported this long after its route has broken
 
@@ -65,11 +66,12 @@ class Evening:
         self._client, self._mesh, self._random = client, mesh, random
         self._ladders = [draw_ladder(random) for _ in range(TITLES)]
 
-    async def arrive(self, per_s: float, mean_stay_s: float) -> None:
-        random, due_at = self._random, time.monotonic()
+    async def arrive(self, streams: int, per_s: float) -> None:
+        """It begins with a kick-off, so that even a short run meets its faults at the peak."""
+        random, due_at, mean_stay_s = self._random, time.monotonic(), streams / per_s
         async with asyncio.TaskGroup() as viewers:
             for number in itertools.count():
-                due_at += random.expovariate(per_s)
+                due_at += random.expovariate(per_s * (KICK_OFF if number < streams else 1))
                 await asyncio.sleep(due_at - time.monotonic())
                 (village,) = random.choices(range(len(self._mesh.layout.mbps)), self._mesh.layout.mbps)
                 stay_s = random.lognormvariate(math.log(mean_stay_s) - STAY_SPREAD**2 / 2, STAY_SPREAD)
@@ -154,7 +156,7 @@ async def play(options: argparse.Namespace, mesh: Villages) -> bool:
                 await asyncio.sleep(0.2)
         await asyncio.sleep(WARM_UP_S)
         evening, faults = Evening(client, mesh, Random(options.seed)), Faults(mesh, Random(options.seed))
-        background = mesh.fade(), evening.arrive(options.rate, options.streams / options.rate)
+        background = mesh.fade(), evening.arrive(options.streams, options.rate)
         running = list(map(tasks.create_task, background))
         await asyncio.sleep(options.age)
         is_right = report("ageing", evening, faults, mesh)
