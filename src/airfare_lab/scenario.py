@@ -138,6 +138,7 @@ class Scenario(Struct, frozen=True, kw_only=True):
     reroute_s: Amount | None = None
     max_hops: Annotated[int, Meta(ge=1, le=MAX_HOPS)] = PROMISED_HOPS
     control: Control = Control()
+    fences: bool = True  # off for relays that only observe, whose streams never wait for other traffic to slow down
     relays: tuple[Site, ...]
     links: tuple[Link, ...]
     hears: tuple[Hearing, ...] = ()

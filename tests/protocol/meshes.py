@@ -26,9 +26,10 @@ def start(t, ends, name="s", ladder="flat", priority=0, weight=1.0):
 
 
 def mesh(links, *events, **more):
+    """It has no fences unless they are asked for, so that a test's times are those of the stewards alone."""
     links = tuple(link(each) if isinstance(each, str) else each for each in links)
     relays = tuple(map(Site, sorted({end for each in links for end in (each.a, each.b)})))
-    usual = {"duration_s": 40, "control": Control(150, 20), "ladders": LADDERS}
+    usual = {"duration_s": 40, "control": Control(150, 20), "ladders": LADDERS, "fences": False}
     return Scenario(relays=relays, links=links, events=tuple(sorted(events, key=lambda event: event.t)), **usual | more)
 
 

@@ -20,6 +20,7 @@ from airfare_lab.scenario import Control, Scenario
 from airfare_lab.simulator.hazards import ClockJump, DiskState, DiskTrouble, Habits, Hazards, OneWayLoss, SlowProcessor
 
 FIRST_FRESH_SEED = 1000
+FENCED_SHARE = 0.75  # of the runs. The others have the quicker rises of cables, and of relays that only observe
 LINE_WIDTH = 160
 
 
@@ -162,6 +163,7 @@ def draw_trial(seed: int) -> Trial:
         duration_s=timetable.duration_s,
         reroute_s=rng.choice([None, None, None, 0.0, 1.0, 4.0]),
         control=_draw_control(rng, climate),
+        fences=Random(f"{seed}/fences").random() < FENCED_SHARE,
         relays=meshes.sites(graph),
         links=links,
         hears=hears,

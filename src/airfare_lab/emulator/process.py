@@ -22,6 +22,7 @@ from airfare.model.status import SessionStatus
 from airfare.protocol.ports import Survey, Thin
 from airfare.radio.base import Enforcer
 from airfare.radio.emulated import Address, EmulatedRadio
+from airfare.radio.emulated_fences import EmulatedFences
 from airfare.radio.script import Surveyor
 from airfare.radio.settings import EmulatedSettings
 from airfare_lab import record
@@ -145,7 +146,7 @@ async def _run(world: World, config: Config, founding: bool) -> None:
     name, index = config.name, world.index[config.name]
     air = ScriptedAir(world, name)
     air.follow_changes()
-    radio = EmulatedRadio(config.radio, air)
+    radio = EmulatedRadio(config.radio, air, EmulatedFences() if world.scenario.fences else None)
     async with running(config, radio, ThinNoter(world, name), world.tallies[index], trust_disk=founding) as shell:
         asyncio.get_running_loop().add_signal_handler(NEWS, hear_news)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [NEWS])
