@@ -42,6 +42,7 @@ class Zone:
         self.is_feared_late = False  # a neighbour has given a new warning
         self.choice: _Choice | None = None  # among `heard`. It is cleared when those or their neighbours change
         self._slot = slot
+        self._is_in_a_crowd = False
         self._told: dict[Peer, Announcement | None] = {}
         self._announced: Announcement | None = None
         self._has_told_all = False  # whether every neighbour in `_told` has `_announced`
@@ -67,16 +68,17 @@ class Zone:
         """Takes the cheapest of the freshest routes that do not lead through us. On a tie, the parent stays.
 
         Relays that only hear each other lose datagrams most often, so each keeps a steward of its own. But a crowd has
-        many ways round, and would otherwise have many stewards that all read the same facts.
+        many ways round, and the mail of many stewards would fill its air. So there any hop on the channel is a link.
         """
+        if is_in_a_crowd != self._is_in_a_crowd:
+            self._is_in_a_crowd, self.choice = is_in_a_crowd, None
         if self.is_ours:
             return
         if self.has_ended or not (choice := self.choice or self._choose(address)):
             self.parent = self.route = None
             return
         parent, cost, links = choice
-        in_earshot = [1] if is_in_a_crowd and cost == c.EARSHOT_COST else []
-        self.links = min([self.links, links, *in_earshot])
+        self.links = min(self.links, links)
         heard, old = self.heard[parent], self.route
         delay_ms = milliseconds(heard.delay_ms / 1000 + parent.trips.delay_s)
         if old and old.path == heard.path and abs(delay_ms - old.delay_ms) <= max(0.2 * old.delay_ms, c.DELAY_STEP_MS):
@@ -85,6 +87,7 @@ class Zone:
 
     def _choose(self, address: int) -> _Choice | None:
         """The choice is kept only if all the neighbours are alive, since a lost one becomes unusable with time."""
+        link_cost = c.EARSHOT_COST if self._is_in_a_crowd else c.LINK_COST
         usable, links, is_lasting = [], self.links, True
         for peer, heard in self.heard.items():
             if address in heard.path or len(heard.path) >= c.MAX_MAIL_HOPS:
@@ -95,7 +98,7 @@ class Zone:
                     continue
             hop_cost = self._hop_cost(peer)
             usable.append((is_lost, -heard.search, heard.cost + hop_cost, peer is not self.parent, peer.tag, peer))
-            if hop_cost <= c.LINK_COST and heard.links + 1 < links:
+            if hop_cost <= link_cost and heard.links + 1 < links:
                 links = heard.links + 1
         if not usable:
             return None
