@@ -1,6 +1,7 @@
 # Which wrong answers no design avoids
 
 Nine of the 51 items that [the known issues](../docs/known-issues.md) marked **Wrong** at `017e4e53` had been called unavoidable. This page judges those and six more. It is model-reviewed, by a model that wrote none of the code and none of the claims. W numbers count the marked items in order.
+[A second review](#a-second-review-for-40) follows, and ends with the state of all 51.
 
 An item can lose its mark without a fix in two ways.
 
@@ -133,3 +134,127 @@ The operator could state it. Relays could also assume it for one channel within 
 | W26, repeated stalls on a lossy route of nearly 2.5 s | W19's proof allows a stall or a late cut. This stream gets both in turn. | Stall it once, as `too_far`, until the route is clearly quicker. |
 | W27, a second box stalls streams or keeps the name | The first box still answers, so it can be told from one that has restarted. | Each store has a random identifier. A neighbour saves the one that it knows, and keeps that box while it answers. |
 | W33, a flood that turns between similar links | No base packet was lost in a queue of 64 packets, but a shorter queue would lose some, and older kernels queue more. | Charge each next hop its own airtime. |
+
+## A second review, for 4.0
+
+This part judges the claims that were made after the fixes, and each mark that an author removed. It is model-reviewed by the same standard, and its reviewer wrote none of the code and none of the claims. [The changed tests](changed-tests-of-4.0.md) have their own page.
+
+The reviewer ran 18 files of the removed items' tests at `e9a2760e`, and none that needs real time. Of 550 cases, 539 passed and ten were expected failures of known issues or proved limits.
+One failed, in `test_no_way_round.py`. It admitted three starts that fit, but not the three that it names. For W31, W36 and W46 the evidence is the full run of real-time tests at an earlier commit of this release, and their authors' runs.
+
+### Nothing false, and no promise broken
+
+| case | why |
+| --- | --- |
+| W23's rest, a late stall behind a growing queue | The fifth promise gives no time, and the 3 s are our own. The reviewer of the tests played 108 such cuts. All were reported, the latest after 4.1 s. |
+| A dropped TCP stream stalls after 5.5 s | The same. That also covers 7.1 s for a viewer that has left its LAN, and 8.7 s in a tail. Each ends in a true report, after a bounded time. |
+| A successor's cap reaches its stream late | The cap was confirmed for the successor, and held for it. The original is another stream, so its listing with no cap is true, and `send` yields nothing above the cap. A check with `--trust-disk` that reads the relay's grants still fails, for about 0.5 s. |
+| The origin misses a stop in its own power cut | The stopped stream stays stopped. Its household would get a new one 30 s later anyway, and that time is our own. |
+| A successor's two waits | A sender that has not heard of a stop is stalled, and sends nothing. A successor that waits for seats has no answer yet. |
+
+### Proved in part
+
+**W44, a silent drop in a tail.** An admitted stream's viewer has answered pings, and sends nothing else. In one history a router begins to drop everything. In the other it begins to pass the stream and nothing else, in either direction.
+Nothing comes back in either, and it is too late to refuse. The stream must stall in the first and run in the second. **The proof is accepted.**
+
+The rest stays Wrong. A viewer that has never answered could be refused, which breaks none of the five promises. Serving it is a good default, but it is a choice. And if it sends packets of its own, their end is evidence.
+
+### Claims that are rejected
+
+| item | why the claim fails | design |
+| --- | --- | --- |
+| W4, two boxes confirm one name | The proof needs a plain start to be admitted after `--trust-disk`, and no promise says so. A confirmed start ends as `lost`. The promises had listed this as a proved limit, and no longer do. | After an override, take only starts with `new_name` until the left-out replicas have been heard. |
+| W13, a forgotten seat, and a rival that came into range during an outage | The proof needs an answer within 10 s, which is our own time. | Wait for a seat's length after every restart. |
+| W15, a deep fall after a slight one | The proof says that the 5% forbids a cut to the base layer. But a fall that overloads a group is a change of capacity, which allows 30 s. W17 lost its mark by that reading. | Make the first cut on eight hops go to the base layer. |
+| W20, a preemption in vain | The documents now call it the rule. But the victim then depends on the delay of messages, so it is in doubt whether the rule is deterministic. In the item's test, the rival's capacity never changes. | Tell each guard its rivals' capacities beforehand. |
+| A new stream gives way to a lower rank | The same doubt holds, so it joins W20's line. A proof like W14's may exist for some far starts. But the rule also applies where both streams have one home, which knows of the admission. | Let that home choose, or tell the stewards before a stream sends. |
+| W30, a public address that was never routed | The grant now truly says that it leaves by the uplink. But it is `active` for a household that is cut off. The proof needs uploads to be admitted, and no promise says so. | Refuse addresses beyond an uplink until `mesh_prefixes` is set. |
+| W35, a dropped stream is `active` at each try | Only the stream's own packets can show a repair, so it must send. That does not show that it must be called `active`. | Keep it `stalled`, with a rate for the try, until its packets are confirmed. |
+| W35, an observer or a stranger's packets | Such starts could be refused, and an observer that has the right could count. | Either of those. |
+| W45, mute viewers stall one by one | They could be refused. Unlike W23's delay, this one grows with their number, and a stream whose route is whole again stays `stalled` for as long. | As for W44. |
+| W48, a late cut behind a sender's queue | The sender cannot know of the cut, but it knows that its heartbeats are old. | Fall to the base layer at the first old heartbeat. |
+
+### Marks that are restored
+
+Each of these was mended for its test's case, and its old sentence is still true of another.
+
+| item | what is left |
+| --- | --- |
+| W9, a late report of a fall | [Its author saw](cutting-at-once.md#the-grace) overloads of up to 2.5 s with a far sender. The reviewer added a sender five or six hops of 150 ms from the steward to the mesh of `test_old_news.py`, and lost the report for 0.7 s. The overloads lasted 2.13 and 2.28 s. With no loss both ended in time. |
+| W24, a rank lost in a power cut | The stream is now told `preempted`, which is better. But its priority was part of a confirmed start, and stays lost if its sender shows nothing. The first review had offered this as a smaller fix. A new exception in our promises does not change the original five. |
+| W39, a proxy that names no client | A start with no token through a tunnel is not refused, and its grant protects nothing. Every layered start could be asked for `source` or `from`. |
+| W49, a guessed base layer | A range that shows no rate is taken for a seek in a plain file. The reviewer asked a fresh origin for one segment of ffmpeg's single-file DASH, at 2,947 kbps. It was booked at 500. |
+
+### New lines that are marked
+
+Only the first two were run. The others are their authors' own words in this journal.
+
+| case | why it is wrong |
+| --- | --- |
+| A router rejects pings with "host unreachable". | On real relays, all 51 packets arrived. The stream stalled after 1 s, and had not resumed 34 s later. It was served at `017e4e53`, by a model-run test. |
+| Hops slow down equally in both directions. | The stream stalls on a whole route that news crosses in time, and on which it ran before. A change in one direction's delay could be measured. |
+| A successor outlives a stop that only a dead replica has. | The two histories do look the same. But the admitted stream waits in both, so starting no successor breaks no further promise. |
+| A household's cap cannot be read after a lost disk. | The household gets more than the operator's confirmed cap, and the origin could wait. |
+| [A cap and a revision conflict](revising-a-stream.md#the-ledger) after a replica's return. | A confirmed change is without effect, and a whole route is called `stalled`. |
+| [A neighbour that is new to the home](bugs/a-returning-neighbour-saved-a-hidden-stream.md) saves a stream alone. | The ledger's second limit shows that the restarted home cannot know of it. But the start could have waited, as in W1. |
+
+Four of these six have no test yet, and nor have the restored parts of W9, W39 and W49.
+
+### All 51 items
+
+An item counts as still Wrong if any part of it is. 8 are fixed, 10 are now a wait or a refusal, 4 tell nobody anything false, and 29 are still Wrong. None is proved as a whole.
+Eight more marked lines were not among the 51: the six above, a steward that dies in a fade, and one storm's long overload.
+
+| item | state | note |
+| --- | --- | --- |
+| W1, a returning neighbour saves a hidden stream | wait or refusal | Starts wait. A neighbour that is new to the home has its own line. |
+| W2, caps after two overrides | wait or refusal | The cap is refused. |
+| W3, two boxes' caps, and a spare's abandonment | wait or refusal | One box's cap waits or is refused, and the stream is only hidden. |
+| W4, two boxes confirm one name | still Wrong | Only after `--trust-disk` now. |
+| W5, a lone gateway's one disk | wait or refusal | It needs a second disk or consent. |
+| W6, `conflict` after 404 | wait or refusal | The 404 waits for its commit. |
+| W7, wrong runs of chaos | still Wrong | The causes are other ones now. |
+| W8, a start beside a silent emulated rival | wait or refusal | It waits while beacons come. With none it is W40. |
+| W9, a late report of a fall | still Wrong | Restored, for far senders. |
+| W10, deep falls during a roll call | fixed | It costs more cases of W20. |
+| W11, 24 relays on two cores | still Wrong | |
+| W12, ranks by wall clocks | fixed | |
+| W13, a forgotten seat | still Wrong | The proof is rejected. |
+| W14, rivals that lose contact | still Wrong | Proved where no path joins them. |
+| W15, late cuts on eight hops | still Wrong | The pending start's part became a case of W20. The other part's proof is rejected. |
+| W16, a refusal after a long silence | nothing false | |
+| W17, a dip when the allocation changes | nothing false | |
+| W18, a dip before a start that has waited | fixed | The wait now ends within 30 s. |
+| W19, late cuts on slow routes | wait or refusal | Proved for admitted streams. The new rule's needless stalls have their own line. |
+| W20, a preemption in vain | still Wrong | It has more cases than before. |
+| W21, a dip under a wobble's floor | nothing false | |
+| W22, a slow steward | still Wrong | Only where a rival's link fades now. |
+| W23, a late stall on slow hops | nothing false | Most of it is fixed. |
+| W24, a rank lost in a power cut | still Wrong | Restored. |
+| W25, stalls beside a starved relay | still Wrong | Proved for 2 s or more. |
+| W26, repeated stalls on a slow route | wait or refusal | It stalls once, as `too_far`. |
+| W27, a second box stalls streams | still Wrong | |
+| W28, `preempted` before `stalled` | still Wrong | |
+| W29, a flush of the firewall | still Wrong | |
+| W30, a public address that was never routed | still Wrong | The proof is rejected. |
+| W31, no carrier, `rp_filter`, an old MAC address | fixed | Streams that cannot be counted are W35. |
+| W32, downloads on a shared channel | still Wrong | |
+| W33, a flood that turns | still Wrong | |
+| W34, a full collection of garbage | fixed | |
+| W35, a firewall's drops | still Wrong | Most of it is fixed. The proofs for the rest are rejected. |
+| W36, an IPv6 sender behind a router | wait or refusal | It must give `source`. |
+| W37, a weight under 1 | still Wrong | |
+| W38, flow offloading | still Wrong | |
+| W39, a proxy that names no client | still Wrong | Restored, for callers with no token. |
+| W40, rivals that cannot decode each other | still Wrong | |
+| W41, a fade behind a bridged radio | still Wrong | Proved for the first losses. |
+| W42, a ceiling for each prefix | still Wrong | |
+| W43, a mark and a class | still Wrong | |
+| W44, a silent drop in a tail | still Wrong | Proved for a viewer that has answered pings and sends nothing else. |
+| W45, mute viewers stall one by one | still Wrong | The proof is rejected. |
+| W46, a plain link with no figure | wait or refusal | The start is refused. |
+| W47, a late start with no number | fixed | |
+| W48, a cut behind a sender's queue | still Wrong | The claim is rejected. |
+| W49, a guessed base layer of 500 kbps | still Wrong | Restored, for byte ranges. |
+| W50, a change of title on a full path | fixed | |
+| W51, a variant that is opened by itself | fixed | |
