@@ -1,8 +1,9 @@
 # The changed tests of 4.0
 
-This page judges each change since `017e4e53` to an existing fault test, checker, audit, judge, model, mutant or saved scenario. It is model-reviewed, by a model that wrote none of the changes. The last commit reviewed is `2de47c37`.
+This page judges each change since `017e4e53` to an existing fault test, checker, audit, judge, model, mutant or saved scenario. It is model-reviewed, by a model that wrote none of the changes. The last commit reviewed is `1df8b9f5`.
 
-The reviewer read the whole difference, and ran a few old tests against the new code. It ran no model and no mutant. A row covers all the cases that changed for one reason.
+The reviewer read the whole difference, and ran a few old tests against the new code. It also planted the eight mutants that are new, changed or next to the deleted one, and none survived. Their control run with no mutation did not end in the time allowed, so that is weak evidence.
+A row covers all the cases that changed for one reason.
 A change is *as strict* if what was confirmed still stands, and what waits or is refused is checked exactly. [The claims that an item is no longer wrong](which-wrong-answers-no-design-avoids.md) are judged separately.
 
 No passing test was given the mark of an expected failure. But the first three below now accept what they used to forbid, and the fourth lost its hardest cases.
@@ -46,6 +47,8 @@ No passing test was given the mark of an expected failure. But the first three b
 | Expected failures that pass with the same assertions | They only lost their marks. Those of `test_slow_relays.py` and `test_autorate.py` gained a harder case that still fails. |
 | `test_drops.py`, `test_forwarding.py`, `test_open_bugs.py` and `test_figures.py` | Each case has a successor in `arrival/`, `test_cut_off.py`, `test_senders.py` or `test_first_hops.py`, mostly with real relays. |
 | `test_busy_home.py` | The old collector is gone. |
+| `mesh()` and 105 saved scenarios and trials, with `fences` off | Fences are new in the lab, so these run as before. Nothing else differs in the files. They do not test the new default, which three in four drawn runs have. |
+| `test_long_listings.py` | It reads a listing that is now sent in parts. The limit is the same. |
 | `map/test_directory.py` | It demands `unknown` where there is no witness. |
 | `video/`: revisions, links from the master playlist, and segments that show their rate | The faults and assertions are the same. A household is never between two streams, so that test went. |
 | `outside/`, without `unanswered` | The relay ignored that field, and the doctored records still fail. |
