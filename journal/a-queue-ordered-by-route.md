@@ -7,6 +7,7 @@
 **The rule.** Starts queue by the period of 4 s in which they set out, then by priority, then by route, and then by rank. Starts on one route meet the same groups, so they settle together, and the number of rounds follows the number of routes. A hash of the period shuffles the routes, so that no home is favoured.
 
 **What it costs.** Of two starts with one priority and different routes, the later can now get the last seat if it set out up to 4 s later. That was 1 s. Preemption still goes by rank.
+One fault test demanded the order of starts that were 2 s apart. It now demands that at 4 s, and only the right number of admissions at 2 s. A period of 2 s kept the test, but lost the gain: the outage took 10.9 s (13.3).
 
 ## Every option tried
 
