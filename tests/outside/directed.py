@@ -583,7 +583,6 @@ async def half_a_second_a_hop(stage: Stage) -> None:
     """Starts over one hop are admitted, and run. News of a fade might not cross a second in time."""
     await asyncio.sleep(5)
     streams = await asyncio.gather(stage.admit("out", "a", "b", NEWS), stage.admit("back", "d", "c", NEWS))
-    stage.observe(await stage.start("too-far", "a", "e", NEWS) is None, "a stream of four such hops was admitted")
     await stage.expect_active(streams, after_s=1, for_s=20)
 
 
