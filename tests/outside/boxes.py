@@ -74,26 +74,25 @@ async def spare_box_and_then_the_first_again(stage: Stage) -> None:
 async def two_boxes_at_once(stage: Stage) -> None:
     """A spare with an image of the home's disk gets the cables of x and y, for longer than abandonment takes.
 
-    It has the quorum. Its stop and its cap must hold afterwards, and the stream that it abandoned must go on, because
-    the sender has kept asking at the first box.
+    Those two restart, so it needs `--trust-disk`, and must refuse a cap. Its stop must hold afterwards, and the stream
+    that it abandoned must go on, because the sender has kept asking at the first box.
     """
     mesh, saboteur = stage.mesh, stage.saboteur
     assert isinstance(mesh, Rooftops)
     stage.senders_show_versions = True
     followed, capped, stopped = [await stage.admit(name, "h", "n", NEWS) for name in ("followed", "capped", "stopped")]
+    await stage.cap(capped, 1000)
     await asyncio.sleep(3)
     backup = await saboteur.back_up("h")
     with saboteur.noted("partition", ["h", "n"]):
         async with mesh.spare_box("h", backup, cables="xy") as port:
             await saboteur.crash([*"xy"], 0)
-            for stream, verb, method, path, body in (
-                (capped, "cap", "PUT", "/cap", {"kbps": 1000}),
-                (stopped, "stop", "DELETE", "", None),
-            ):
-                exchange = stage.clients.note(stream, verb, body)
-                while (await web.fetch(port, method, f"/v1/streams/{stream.name}{path}", body))[0] != 200:
-                    await asyncio.sleep(0.2)
-                exchange.ended = stage.now()  # Its `ok` is not recorded, since the first box cannot know of it yet.
+            exchange = stage.clients.note(stopped, "stop", None)
+            while (await web.fetch(port, "DELETE", f"/v1/streams/{stopped.name}", None))[0] != 200:
+                await asyncio.sleep(0.2)
+            exchange.ended = stage.now()  # Its `ok` is not recorded, since the first box cannot know of it yet.
+            status, _ = await web.fetch(port, "PUT", f"/v1/streams/{capped.name}/cap", {"kbps": 4000})
+            stage.observe(status == 409, f"the spare box answered a cap with {status}")
             await asyncio.sleep(2 * ABANDON_S)
         await saboteur.crash([*"xy"], 0)
     await stage.expect_active([followed], after_s=RESUME_S + 5)

@@ -66,7 +66,7 @@ class Rooftops(Mesh):
 
     @asynccontextmanager
     async def spare_box(self, relay: str, files: dict[str, bytes], cables: str) -> AsyncIterator[int]:
-        """Runs a second box under that name, and gives its port. The neighbours in `cables` must be restarted."""
+        """Runs a trusted second box under that name, and gives its port. Those in `cables` must be restarted."""
         port, folder = max(self.ports.values()) + 1, self.disk("spare")
         folder.mkdir()
         for name, content in files.items():
@@ -74,7 +74,7 @@ class Rooftops(Mesh):
         pass_for_an_image(folder)
         config = self._config(relay, only=cables).replace(f"port = {self.ports[relay]}", f"port = {port}")
         (folder / "relay.toml").write_text(config)
-        command = sys.executable, "-m", "airfare", "relay", "--config", folder / "relay.toml"
+        command = sys.executable, "-m", "airfare", "relay", "--config", folder / "relay.toml", "--trust-disk"
         self._recabled = {(neighbour, relay): port for neighbour in cables}
         with (folder / "relay.log").open("a") as log:
             process = await asyncio.create_subprocess_exec(*command, stdout=log, stderr=log)
