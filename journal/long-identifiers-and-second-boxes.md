@@ -59,3 +59,18 @@ turns (`pace.py`), the allowance for lossy links, the heartbeats and positions o
 In [the patch](experiments/the-box-in-use-keeps-its-name.patch), a neighbour that shares streams with a relay waits 50 ms before it accepts a new epoch. If the old epoch has answered the same poll by then, there are two boxes, and the new one is told to stand by.
 The stream through the first box then runs on. But 10 other cases failed. Seven are of `test_a_second_box_that_cannot_replace_the_first_does_not_keep_its_streams_stalled`, where the stream was not carried from 55 s on, or the stray box kept starting afresh.
 The likely cause is that the first box never takes its name back, so the stray one never learns to give way. The other three need a spare box to take over while the first is on. That is worse than one stall, so it is not merged.
+
+## The usual box keeps its name
+
+This is [a patch](experiments/the-usual-box-keeps-its-name.patch), and is not merged, because it was ready only after the protocol had been frozen for 4.0. Both expected failures pass with it. So did about 2,500 tests of the ledger, the transport and lost disks, and 90 chaos runs. The whole suite has not run.
+After applying it, run `make golden`, and narrow the known issue to what is left.
+
+That attempt could not tell a restart from a second box, so every restart had to wait. A number from the store and the interfaces' MAC addresses tells them apart, and rides on the answers of a handshake. A neighbour saves each name's usual number, along with its next write.
+
+- The usual number is accepted at once, even if another box has the name. That settles a power cut, whichever box boots first.
+- Another number waits. If the usual box answers a later poll, the newcomer is told to stand by, and never to take the name back. The lack of that last word had made the stray box start afresh without end.
+
+At first the newcomer waited until the failure detector gave up on the usual box. A home that restarted on an empty disk then missed a test's limit of 2 s. With a wait of 0.5 s it was ready after 1.65 s, against 1.0 s before. The wait is 0.6 s, which is a round trip on the slowest promised hop and the gap between two polls.
+That cost falls only on a relay whose store or radio is new, and only if it is back before its neighbours have missed it.
+
+**What is left.** The store alone did not tell an image of a whole disk from its original, so the hardware was added. Copies of a virtual machine that keep its MAC addresses still look like restarts. If every poll or answer of the usual box is lost for 0.6 s, it counts as gone, and its streams stall once. The stories in `test_same_name.py` need the second box to take over, so the patch gives their two boxes one number.
