@@ -9,7 +9,7 @@ A relay learns a plain link's capacity from the round trips of pings. Three othe
 | the same, with 19 Mbps stated | 14.3 Mbps | 16.4 Mbps | the same |
 | a longer route, in the fluid model | cuts to a fifth, for about 4 s | one cut by a quarter to a half, for about 1 s | a flat delay ends the trial |
 
-Each figure is one run, in network namespaces, with Cubic. With no shaper the upload's sector gets 12 to 19 Mbps: its acknowledgements wait in the upload's queue, and only shaping the upload cures that.
+Each figure is one run, in network namespaces, with Cubic. With no shaper the upload's sector gets 12 to 19 Mbps: its acknowledgements wait in the upload's queue, and only [shaping the upload](households-pay-prices.md) cures that.
 
 ## Timestamps
 
@@ -28,3 +28,8 @@ My first version sent the request from the loop that chooses whom to ping. That 
 My first test of silences passed on the old code. A silence did harm only when it began while a small queue stood, which a link with no stated rate has at each rise. The rate was then measured across the silence, and the trial was believed because the queue drained. A silence that drops its packets did no harm in either version.
 
 After one long gap, a link that was silent passes pings as closely as before, and a slow one does not. The rate leaves out the last ping until the next has shown which it was. That also mended the expected failure of a relay that averaged over its own pause.
+
+## A call that was taken for a download
+
+A video call never pauses, so the gate gave it a download's share, and a call of half an equal share lost 16 to 45%. Each packet of UDP that does not come from port 443 now counts as a pause, and the same call lost nothing. A steady TCP flow under an equal share can still be slowed, and a call still waits behind its own household's download.
+My first rule tested both ports with `!=`, and matched QUIC too. I believe that nft 1.0.6 merges two adjacent tests into one comparison, but did not confirm it.
