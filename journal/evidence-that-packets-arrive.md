@@ -49,6 +49,7 @@ That replaces the retries at 6, 13, 20 and 30 s and at news of rules. A repaired
 - **A viewer that has answered pings must go on answering.** The first version stalled it after 8 s of silence. A model's test then stalled working streams for good, behind a router that limits pings, and behind one that began to drop them between two streams. Now its own packets must have ended together with its echoes.
 - **`accept` in a chain ends its caller too.** Small TCP packets so skipped the record of flows, seemed to be translated, and excused all of their sender's drops. Every test had used UDP, or a drop between relays.
 - **A stand-in's echo hid its router's word** that the viewer was gone, since both pings had one nonce. That word now counts for a stream that is being sent.
+- **"Host unreachable" means that ARP has failed.** A firewall can reject pings with that code too, and a working stream then stalled for good. A router holds a ping while it asks, whereas a firewall answers at once. So the word now counts only if it comes 0.1 s after the echo of a later ping, which has met the same queues. With that firewall, 1,562 of 1,562 packets arrive, and a viewer that has gone still stalls after 3.3 s. Two cases are no longer noticed: a viewer of which neither it nor its stand-in has ever answered, and, by reasoning, a stream so fast that it pushes our pings out of the router's ARP queue. Trusting the word only about viewers that have answered was rejected, since a firewall can change.
 - **Asking a next relay's ARP entry again** would heal a changed MAC address sooner. It was left out, since three lost probes on a radio make the kernel drop base layers.
 
 ## Measured

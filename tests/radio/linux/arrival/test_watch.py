@@ -229,6 +229,24 @@ def test_a_stream_runs_on_when_a_router_deep_in_its_tail_begins_to_drop_only_pin
     (row := Row(roofs, "Abc")).play(story)
 
 
+@pytest.mark.parametrize("has_answered", [False, True])
+def test_a_stream_runs_on_while_its_viewers_router_rejects_pings_as_if_it_had_no_such_host(roofs, has_answered):
+    def reject():
+        wall(roofs["c"].namespace, "forward priority 0", "icmp type echo-request reject with icmp host-unreachable")
+
+    async def story():
+        await row.is_never_lost(4)
+        if has_answered:
+            reject()
+        await row.is_never_lost(12)
+        await row.arrives()
+
+    row = Row(roofs, "Abc")
+    if not has_answered:
+        reject()
+    row.play(story)
+
+
 @pytest.mark.parametrize("ignores_pings", [0, 1])
 def test_a_stream_stalls_while_the_last_router_of_its_tail_cannot_find_its_viewer(roofs, ignores_pings):
     async def story():

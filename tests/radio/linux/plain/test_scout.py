@@ -107,3 +107,33 @@ def test_a_relay_that_is_late_in_sending_a_ping_does_not_count_that_as_its_round
     tail.scout._pinger.send = lambda *arguments, **options: tail._ping(*arguments, **options) or 0.2
     viewer = tail.scout.destination(0, WAY, ENTRY, ANN)
     assert tail.scout.hear(0.21, tail.echoes[0]) == (viewer, 0.2)
+
+
+@pytest.mark.parametrize("has_answered", [False, True])
+def test_a_viewer_is_not_absent_if_its_router_rejects_pings_at_once(tail, has_answered):
+    tail.answering.add(BOB)
+    tail.cut_off_after(20, *[BOB] * has_answered)
+    tail.absent = {BOB}
+    for _ in range(30):
+        tail.cut_off_after(1, BOB)
+        assert not tail.scout.absent(tail.now)
+
+
+def test_a_viewer_is_absent_if_its_router_holds_pings_before_it_gives_up(monkeypatch):
+    class Holding(Tail):
+        def _ask(self, _, to, nonce, passes_relays=False):
+            held.append((nonce, False))
+
+    held, tail = [], Holding(monkeypatch)
+    tail.cut_off_after(20, BOB)
+    tail._errors += held
+    tail.cut_off_after(1, BOB)
+    assert tail.scout.absent(tail.now) == {BOB}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a route of the type `unreachable`")
+def test_a_viewer_is_not_cut_off_when_a_firewall_begins_to_reject_pings_to_it_and_to_its_router(tail):
+    tail.answering.add(BOB)
+    tail.cut_off_after(20, BOB)
+    tail.absent = {ANN, BOB}
+    assert not tail.cut_off_after(60, BOB)

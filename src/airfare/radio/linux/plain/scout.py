@@ -39,6 +39,7 @@ MOST_ASKED = 64  # targets behind one router, after a pause
 LEAST_ECHOES = 2  # from a relay, to show that a route has left it. One may just be the first that a firewall lets by
 ABSENT_S = 7.0  # for which a router's word stands that it cannot find a host
 MOST_QUESTIONS = 1024  # that may yet be answered so
+HELD_S = 0.1  # by which that word must follow the echo of a later ping. A firewall's rejection comes before it.
 HOUSEHOLD_BITS = {4: 24, 6: 64}
 
 
@@ -62,7 +63,8 @@ class Scout:
         self._asker = Pinger(hears_errors=True)  # It repeats the pings to a target that has stopped answering.
         for each in self._asker.sockets.values():
             weakref.finalize(self, each.close)
-        self._questions: dict[bytes, Address] = {}  # what those pings were about, by nonce, oldest first
+        self._questions: dict[bytes, _Ping] = {}  # those pings, by nonce, oldest first
+        self._echoed: deque[tuple[float, _Ping]] = deque()  # the latest echoed pings, and when `HELD_S` ends for each
         self._absent_at: dict[Address, float] = {}  # when a router last could not find each
         self._cut_off: set[Target] = set()
         self._paused: dict[KernelRoute, list[Target]] = {}  # Its silent targets get no pings, and then these are first.
@@ -119,8 +121,8 @@ class Scout:
             passes = self.passes_relays(target.address) and target.address != target.way.gateway
             # First, as routers send few errors. It asks about the address itself, since a stand-in may just be off.
             if asks_why and (to == target.address or self._stays_in_mesh(target.way, target.address)):
-                self._asker.send(target.way.interface, target.address, nonce, passes_relays=passes)
-                self._questions[nonce] = target.address
+                sent_at = self._asker.send(target.way.interface, target.address, nonce, passes_relays=passes)
+                self._questions[nonce] = _Ping(target, target.address, sent_at or now)
                 if len(self._questions) > MOST_QUESTIONS:
                     del self._questions[next(iter(self._questions))]
             if passes and now >= target.searched_at + SEARCH_S:
@@ -155,17 +157,24 @@ class Scout:
 
     def read_errors(self, now: float) -> None:
         for nonce, has_no_route in self._asker.unreachable():
-            if (address := self._questions.pop(nonce, None)) and not has_no_route:
-                self._absent_at[address] = now
+            question = self._questions.pop(nonce, None)
+            if question and not has_no_route and question.sent_at <= question.target.passed_at:
+                self._absent_at[question.to] = now
             if (ping := self._out.get(nonce)) and (has_no_route or not ping.target.is_mute):
                 ping.target.unreachable_at, ping.target.trials_left = now, TRIALS * has_no_route
+        while self._echoed and now >= self._echoed[0][0]:  # After the errors, which may have lain unread.
+            _, echoed = self._echoed.popleft()
+            echoed.target.passed_at = max(echoed.target.passed_at, echoed.sent_at)
         if now >= self._pause_turns_at:
             self._judge_trials(asked_at=self._pause_turns_at - PAUSE_S)
             self._pause_turns_at = now + PAUSE_S
             self._settle_doubts(now)
 
     def absent(self, now: float) -> set[Address]:
-        """The hosts that do not answer their routers' ARP or neighbour discovery, even if a stand-in answers us."""
+        """The hosts that do not answer their routers' ARP or neighbour discovery, although a stand-in answers us.
+
+        A router holds a ping while it looks for the host, whereas a firewall rejects one at once.
+        """
         self._absent_at = {address: at for address, at in self._absent_at.items() if now - at < ABSENT_S}
         return set(self._absent_at)
 
@@ -192,6 +201,7 @@ class Scout:
         if relay and ping.to != target.address:
             target.relays_echoes += 1
             return None
+        self._echoed.append((now + HELD_S, ping))
         if not target.hear(now, ping.to):
             return None
         if (echo.echoer, relay) == (target.echoer, target.relay):

@@ -46,6 +46,7 @@ class Target:
     heard_at: float = -math.inf
     present_at: float = -math.inf  # of a router: when ARP or neighbour discovery last found it
     unreachable_at: float = -math.inf  # when a router last said so
+    passed_at: float = -math.inf  # when the last ping was sent that it, or its stand-in, has echoed
     trials_left: int = 0  # until a router's word that it has no route is dropped, if it is mute
     relays_echoes: int = 0  # of pings to its stand-in, since it was last heard. They show that pings still pass
     presumed_s: float = math.inf  # its round trip with no queue, if it was first pinged through one
@@ -81,7 +82,7 @@ class Target:
         """Silence alone may be a firewall's, and a mute address may just stand for a household, and have no host."""
         if self.is_mute:
             return self.trials_left > 0
-        return self.unreachable_at > self.heard_at and self.is_silent(now)
+        return self.unreachable_at > self.heard_at and self.is_silent(now) and now - self.passed_at >= SILENT_S
 
     def is_in_doubt(self, now: float) -> bool:
         """Whether it is in a tail and has fallen silent, and no router has said why."""
