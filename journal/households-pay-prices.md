@@ -111,7 +111,7 @@ A gate sees a whole village as one link, and counts a queue only if every househ
 3. **Mark calls for the voice queue,** as today's gate does, and let relays with no stream choose RTS/CTS. I expect that these explain the calls on 802.11, but did not show it.
 4. **Work before CAKE.** Linux sends a packet through only one IFB device on its way out, and the relay's detour takes it first. The gate refuses such an interface, and says why. It does not notice an `ingress` queue that stands in the place of `clsact`. Moving the households' HTB into the relay, as a leaf of its own queue, would solve this and the second item.
 5. **Decide what a dead relay frees.** A live gate now goes on holding plans, although `docs/promises.md` frees households whatever their plans.
-6. **Port the tests.** In `tests/gate`, 197 pass and 24 fail. Most of those wait for a gate's stream or its nftables table. Three show items 1, 2 and 5, and one that runs no gate I did not trace. I did not run `test_shared_air.py`, the twelve faults in a deep fade, `tests/outside`, `tests/map` or `make deb-test`. The patch deletes the tests of the gate's streams, caps and stops, which needs a review. Add calls and silences to `make soak`.
+6. **Port the tests.** In `tests/gate`, 197 pass and 24 fail. Most of those wait for a gate's stream or its nftables table. Three show items 1, 2 and 5, and one that runs no gate I did not trace. I did not run `test_shared_air.py`, the twelve faults in a deep fade, `tests/outside`, `tests/map` or `make deb-test`. The patch deletes the tests of the gate's streams, caps and stops, which needs a review. `make soak` left no household worse off on seeds 1 and 2, in 9 minutes each, but still has no calls or silences.
 7. **Check the sources of uploads.** Forged addresses in a pool can use up the 16,384 households' numbers, after which newcomers are not shaped.
 8. **Delete the rest:** `HOUSEHOLDS` classes, `rivals`, `allocation/households.py`, `ends_early`, the `Reason`s with their metric, alert and panel, and `uploads_to`. `plans` and `ceilings` can go once a relay with plans always runs the gate's code.
 9. **Finish the docs.** `docs/gate.md` is rewritten, and no other page is. The upgrade steps are these. A cap on a household's stream becomes a `ceiling` in the file. A stop has no counterpart, since it only gave the household a plain share. `heavy_kbps`, `quiet_s` and `uploads_to` are ignored. The gate needs `CAP_BPF` and `CAP_NET_RAW`.
