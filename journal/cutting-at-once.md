@@ -16,7 +16,22 @@ All figures are from the simulator under a rooftop's rules, with one run for eac
 We expected 9% more switches, and the evenings had fewer. The first storm also has two late starts in every version.
 
 **One run of that storm broke the 2 s.** At `657665a1`, between the last two rows, a group of two links was over its limit for 3.8 s from 38.9 s on, with no fault. Its capacity fell to a third in 4 s, while its conflicts came and went. The steward kept cutting, but for 3 s its count of cuts stayed at one, so the margin never widened.
-Putting the make-up cuts back for those seconds changed nothing. The likely cause is that ordinary plans kept lowering layers just enough, so that no cut with a margin was ever ordered. That is not confirmed, and it is not known whether the grace avoided it. Small changes of timing hide it, so it has no test. Its picture was 0.927, so the spread of that storm's pictures may be chance.
+Putting the make-up cuts back for those seconds changed nothing. Its picture was 0.927, so the spread of that storm's pictures may be chance.
+
+A trace shows the cause. The senders were a second away, and both links kept rising and falling, so the first cut left a margin of 8% and took no stream to its base layer. The capacities then fell by about a fifth in each second.
+Each later plan restored that margin, so the books always fitted once the cuts on their way had arrived. A margin widens only when the books do not fit, so none was ordered from 38.2 to 41.2 s, while the senders stayed a step behind.
+
+Widening it whenever a fall puts the expected end past the deadline (`experiments/wider-margins-for-a-late-end.patch`) shortened the storm's longest overload to 2.3 s. That is still late, and it changed nothing in the small mesh below, so it is not in the product.
+What is missing is a first cut that is deep enough for far senders on links that fluctuate. That would cost picture in every fade, and was not measured.
+
+The two links' capacities, at the end of a chain with four, six or eight streams, give these longest overloads. So the fault is older than cutting at once, although the storm showed it only afterwards. `test_grace.py` has the expected failure.
+
+| hops of 150 ms | under the grace (`017e4e53`), s | cutting at once, s |
+| --- | --- | --- |
+| 5 | 1.26, 0.88, 1.26 | 0.89, 0.90, 0.88 |
+| 6 | 1.80, 1.80, 1.42 | 1.79, 1.82, 1.40 |
+| 7 | 1.93, 1.56, 1.97 | 1.97, 1.59, 1.96 |
+| 8 | 2.71, 2.11, 2.70 | 2.70, 2.11, 2.74 |
 
 Two marginal tests of late starts after an outage (`test_late_answers.py`) passed before these changes and not after. The first turned with the second row. That is not traced.
 
@@ -83,6 +98,15 @@ Refusing starts beyond a steward's speed would not help, since a processor can s
 Three calm valleys of 100 relays (seeds 8851 to 8853) had pictures of 0.9983, 0.9998 and 0.9980 before, and 0.9987, 0.9996 and 0.9982 after. Switches fell from 0.47, 0.32 and 0.30 a minute to 0.34, 0.32 and 0.25. The tests of the optimum pass, and the dips' expected failures still fail.
 One test of late swaps had passed only because an agreement kept its layers. Its large layer fitted after 15 s, against its own premise, and now fits only late.
 
+**Slow stewards had relied on the agreements.** On a thirtieth of a core, the mesh of loops later fell to 65% of the optimum, after an unrelated change of timing. We suspected thrift, but that had ended in time.
+A relay that is behind rests for up to 6 s between plans, and a bargain closes after 3.5 s with no news. So each bargain had about one round before it closed, and only three or four fitted into the promised 30 s.
+
+A steward now skips those rests while a bargain is open in still air. The bargain already limits itself to 8% of the processor.
+With every rest forced to 6 s, the loops had 44% of the optimum before, and pass the 95% now. At twelve speeds from a twenty-fourth to a sixtieth of a core, a draft of this rule reached the optimum at eleven, and 82% at the slowest.
+A later draft had 80% there, where the agreements had reached the optimum. That loss is open. Its result turns with the number of calls in a step, so an expected failure would not be stable.
+The first rule also applied in new zones whose starts were still waiting, since those count as still. That turned a test of 60 starved relays, in which one relay still took turns 25 s after its processor had recovered. The rests now stay while any start waits.
+Dropping all rests in still air did as well at six speeds, but would also have run surveys and plans that no bargain needs.
+
 ## Chaos
 
 200 fresh runs from seed 88100000 had no wrong answer, with the first two rules and no agreements. Of 400 from seed 88200000, on all of this and other changes of the same day, three were wrong.
@@ -90,5 +114,8 @@ One test of late swaps had passed only because an agreement kept its layers. Its
 | seed | what |
 | --- | --- |
 | 88200220 | A stream was preempted for 1.2 s by the guess that stands in for an unheard rival. |
-| 88200373 | A stalled stream was told `preempted` for 1 s after its home's pause, although no steward or guard had chosen it in the last 8 s. This is not traced. |
-| 88200179 | A start had no answer after a recovery. This is not traced. |
+| 88200373 | The same guess took all of a group's airtime for 0.2 s, and seven stalled streams were preempted. We first thought that no steward had chosen them, but `a9306d50` does not change this run. |
+| 88200179 | A start waited for 11 minutes. A relay had died just after it reported a dead neighbour's beacons. That report never lapsed, so the steward gave up neither relay, and kept the seats that they owed from a restart. |
+
+None came from the cuts, and `3037eaa3` mends all three. It lets the guess preempt only once a dead relay's beacons would have stopped, and lets a silent member's reports lapse.
+Since any change of timing can hide such a run, we replayed them at `fc55665f`, where all three fail. The first two pass with that commit's changes to the protocol, and the third with its rule for reports alone. None has a small test of its own.
