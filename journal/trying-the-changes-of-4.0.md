@@ -10,7 +10,7 @@ Everything ran on four cores that other work shared, with a load of 45 to 110 on
 | bad disks | Six clients start, cap, stop and read streams. The home is killed, and one disk is emptied, restored, garbled or loses its log. The home has a second disk, one replica or three. | 39,900 requests, of which 25,900 met a running home; 145 kills | Nothing was lost, and no version fell. |
 | old stores | Ten relays of `017e4e53` write them. All are upgraded at once, or the gateway first. | 380 streams and 20 early stops, twice | All were whole. |
 | revisions | Ten senders revise, cap and stop streams on three nearly full hops. | 2,330 requests, 6,600 grants, 14 kills | No grant left its ladder or cap, nobody was preempted, and the load stayed at 95% or less. |
-| `make outside` | 37 runs that played to their end, with the seeds 41 to 43 | 32,000 requests, 311 faults | 20 kept every promise, 9 were only late, and 8 were called wrong (finds 9 to 12). Five more hung (find 8). |
+| `make outside` | 38 runs that played to their end, with the seeds 41 to 43 | 36,800 requests, 338 faults | 21 kept every promise, 9 were only late, and 8 were called wrong (finds 9 to 12). Five more hung (find 8). |
 | old programs | The examples of the old `api.md`, the old library and command, and eight old configurations | | All work. The old tutorial stops at `doctor`, which names `one_disk`. Today's tutorial passes. |
 | arrival | Namespaces with NAT at either end, IPv6, 10% loss of TCP, lossy ARP, idle senders, paused and restarted relays, flushed rules, and firewalls that drop, limit or reject pings | 29 set-ups, 50 runs | Finds 2, 3, 4 and 6 |
 | successors | Nine households at an origin, each capped or stopped at another moment, through a power cut that leaves a replica dead | 8 power cuts, and one with the library alone | Finds 5 and 7 |
@@ -33,7 +33,7 @@ Everything ran on four cores that other work shared, with a load of 45 to 110 on
 | 8 | The checks from outside of a lone gateway hung for want of `one_disk`. That of two boxes hung too. | only that of two boxes | Fixed in `2ce6e015` and `3c0fe533`. All three play to their end. |
 | 9 | `half-a-second-a-hop` called a refusal as `too_far` wrong. | kept | That step was removed in `7e55f21f`. |
 | 10 | Three checks from outside expect other behaviour than the documents give. `start-asked-again-after-a-crash` and `start-followed-but-never-answered` see a stream preempted for an interrupted start that has its rank back. `households-at-an-origin` allows 25 s for what takes two minutes. | the same | Open |
-| 11 | Two runs with lost disks had three preemptions of streams that fitted, at 81 to 93%. They ran on the first commit tried, with the cores overloaded. | not in one run | Not traced. One later run of `lost-disks-and-new-names` had none, and `lost-disks` was not run again. |
+| 11 | Two runs with lost disks had three preemptions of streams that fitted, at 81 to 93%. They ran on the first commit tried, with the cores overloaded. | not in one run | Not traced. Both were run again with the same seed on later commits, and had none. |
 | 12 | With 44 relays on overloaded cores, one start of six was refused as `too_far` on a route of 1.40 s. With nine relays, 21 of 21 were admitted on such a route. | not run | Open |
 | 13 | One hop of seven gained 0.6 s in one direction, so that the route took 1.69 s that way. Toward the home, streams fell to their base layers in 5 s, but five starts of five were admitted. Toward the viewer, nothing changed in 45 s. `transport.md` says that such starts are refused. | no such rule | Open |
 | 14 | After a power cut of eight relays that emptied one disk, about 30 starts waited for 14 s, in 3 runs of 20. | in 0 runs of 7 | Open. So few runs cannot show that it is new. It may be the known wait behind a seat that was never admitted. |
