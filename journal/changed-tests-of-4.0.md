@@ -1,6 +1,6 @@
 # The changed tests of 4.0
 
-This page judges each change since `017e4e53` to an existing fault test, checker, audit, judge, model, mutant or saved scenario. It is model-reviewed, by a model that wrote none of the changes. The last commit reviewed is `1df8b9f5`.
+This page judges each change since `017e4e53` to an existing fault test, checker, audit, judge, model, mutant or saved scenario. It is model-reviewed, by a model that wrote none of the changes. The last commit reviewed is `966d59fd`.
 
 The reviewer read the whole difference, and ran a few old tests against the new code. It also planted the eight mutants that are new, changed or next to the deleted one, and none survived. Their control run with no mutation did not end in the time allowed, so that is weak evidence.
 A row covers all the cases that changed for one reason.
@@ -21,6 +21,8 @@ No passing test was given the mark of an expected failure. But the first three b
 | `verify/ledger/world.py`, one neighbour is enough | A new excuse: the home may wait for a witness after it has given a neighbour up, or one was renamed. `--trust-disk` must then end the wait. | Left. The wait replaces a lost stream. |
 | Two saved scenarios with hops of 400 and 450 ms | Their files are unchanged, but starts in them are now refused. One had no stream left, so it tested nothing. | Mended. They also run with those starts admitted. |
 | `test_needless_refusals.py`, a loss of 12 s | Its expected failure passes only because a loss now spares the beacons. The known issue had no test left. | Mended, with an expected failure that loses them too. |
+| `outside/boxes.py`, two boxes at once | The spare now has `--trust-disk`, so no run on real processes has a spare's confirmed cap. Its author says that the old run hung at `017e4e53` too. | Left. The new run checks a refusal and the earlier cap, and has no excuse. |
+| `test_no_way_round.py`, three silent sides | At `fd505244` it stopped demanding the order of starts that are 2 s apart, because a new order of the queue failed it. | Its author has restored it word for word, in a later change of that order. The reviewer read that change's tests, and did not run them. |
 | `ledger/test_one_history.py`, which replaces `test_order_of_caps.py` | It took any answer to a cap. Its first `--trust-disk` of two overrode nothing, so two overrides in a row were untested here. | Mended. It demands each answer, and has that case, which passes. |
 | `video/test_redirects.py` | It no longer looked at the answer. | Mended. |
 
