@@ -9,8 +9,11 @@ from msgspec.structs import replace
 
 from airfare.model.stream import TOKEN_KBPS, Borrowing, Match, Start, Stream
 from airfare.protocol.allocation import joint
+from airfare.protocol.allocation.allocator import Allocator
 from airfare.protocol.relay import Relay
+from airfare.protocol.transport.constants import MAX_TURN_GAP_S
 from airfare.protocol.transport.pace import Pace
+from airfare.protocol.zones.constants import REST_TURNS
 from airfare_lab import record
 from airfare_lab.audit import audit, check
 from airfare_lab.audit.run import Run
@@ -132,6 +135,13 @@ def test_stewards_on_a_thirtieth_of_a_core_reach_the_optimum(name):
     scenario = HARD_MESHES[name]()
     hazards = Hazards(processors=tuple(SlowProcessor(site.id, call_s=1.5e-5) for site in scenario.relays))
     assert lowest_share_of_the_optimum(scenario, hazards=hazards) > 0.95
+
+
+@pytest.mark.slow
+def test_stewards_that_are_asked_for_long_rests_still_settle_their_bargains(monkeypatch):
+    rest, longest_s = Allocator.rest, REST_TURNS * MAX_TURN_GAP_S
+    monkeypatch.setattr(Allocator, "rest", lambda allocator, _, *thrift: rest(allocator, longest_s, *thrift))
+    assert lowest_share_of_the_optimum(loops_of_large_layers()) > 0.95
 
 
 @pytest.mark.slow

@@ -27,6 +27,7 @@ class Bargain:
         self._opened_at = self._changed_at = self._found_at = -math.inf
         self._found: dict[Path, int] = {}
         self.round_at = -math.inf  # the earliest time for the next answer
+        self.closes_at = -math.inf
 
     def step(self, draft: Draft, highest: Mapping[Path, int]) -> bool:
         """Sets the paths' `tolls` and `proposed`. Returns whether the bargain is open, so no other plan may be made."""
@@ -50,7 +51,8 @@ class Bargain:
             if now < self._opened_at + c.BARGAIN_S:
                 self._take_a_round(draft, highest, shared)
             self._given = given
-        is_open = now < min(self._opened_at + c.BARGAIN_S, self._changed_at + c.BARGAIN_QUIET_S)
+        self.closes_at = min(self._opened_at + c.BARGAIN_S, self._changed_at + c.BARGAIN_QUIET_S)
+        is_open = now < self.closes_at
         if is_open:
             offer(draft, self._found, may_move=now >= self._found_at + c.BARGAIN_QUIET_S / 3)
             if now >= self._opened_at + c.BARGAIN_QUIET_S and not draft.is_settled:
