@@ -12,7 +12,7 @@ older ones use older names, and their figures are of the commits that they name.
 | 3 | [A steward calls the roll](checking-the-stewards.md), so that two cannot give out the same airtime. |
 | 4 | [A run of routers with no relay is one link](routers-with-no-relay.md), whose capacity is learned from delay. |
 | 5 | [Preemption is a state that follows from ranks](preemption-is-a-state.md), so nothing about it is saved. |
-| 6 | [An overload has one deadline](one-deadline-for-an-overload.md), however many falls it has. |
+| 6 | [An overloaded group is cut at once.](cutting-at-once.md) |
 | 7 | [Prices, a planner and a short search](what-a-steward-decides.md) share out a zone's airtime. |
 | 8 | [A stalled stream keeps its seat](seats.md) beyond the break. |
 | 9 | [A silent neighbour's links are read at either end](reading-at-either-end.md), by any path. |
@@ -24,11 +24,37 @@ older ones use older names, and their figures are of the commits that they name.
 | 15 | [The gate fails open.](a-gate-that-fails-open.md) |
 | 16 | [The kernel is asked where a stream's own packet would go.](following-the-packets.md) |
 | 17 | [The origin swaps only segments that it has verified.](swapping-only-verified-segments.md) |
-| 18 | [Prices can choose the path too.](choosing-paths-by-price.md) |
-| 19 | [The audit works on step functions](an-audit-with-no-ticks.md), and shares no logic with the protocol. |
-| 20 | [A saved fault waits for its cue](faults-with-cues.md), and not for a time. |
+| 18 | [The audit works on step functions](an-audit-with-no-ticks.md), and shares no logic with the protocol. |
+| 19 | [A saved fault waits for its cue](faults-with-cues.md), and not for a time. |
 
 [results.md](results.md) has the latest figures.
+
+## Toward 4.0
+
+| entry | question | answer |
+| --- | --- | --- |
+| [only-one-history-confirms](only-one-history-confirms.md) | How can no two histories both confirm a cap? | An overridden stream takes no cap, and a takeover shuts the earlier run out. |
+| [a-second-disk](a-second-disk.md) | What may a lone gateway confirm? | Only what is on two disks, unless its operator accepts one. |
+| [a-recovery-costs-what-has-changed](a-recovery-costs-what-has-changed.md) | Why did a busy gateway take a minute to recover? | It resent whole ledgers, and opened every row in one step. |
+| [collecting-garbage-in-steps](collecting-garbage-in-steps.md) | How can no collection stall a stream? | It looks at a batch at a time. |
+| [successors](successors.md) | Must a viewer wait for a dead replica? | No. A new stream at the base layer exceeds no cap. |
+| [redirecting-every-start](redirecting-every-start.md) | How is a late start told from a new one? | By a number, which a redirect gives it. |
+| [revising-a-stream](revising-a-stream.md) | How does a stream change its ladder? | In place, judged as a start is. |
+| [a-rooftops-rules-in-the-lab](a-rooftops-rules-in-the-lab.md) | What do a rooftop's rules cost? | About a point of picture, and a second for each start. |
+| [cutting-at-once](cutting-at-once.md) | What may wait in an overload? | No cut. The deadline comes before the exact rank. |
+| [ranks-without-wall-clocks](ranks-without-wall-clocks.md) | What ranks starts? | A time that the mesh shares. |
+| [a-queue-ordered-by-route](a-queue-ordered-by-route.md) | Why was the last start of a burst late? | Zones settled the queue one start at a time. |
+| [one-limit-for-slow-routes](one-limit-for-slow-routes.md) | What runs on a slow route? | No start, and only base layers. |
+| [evidence-that-packets-arrive](evidence-that-packets-arrive.md) | What shows that an active stream arrives? | Each relay's counts, and the last relay's neighbour table. |
+| [asking-for-a-missing-fact](asking-for-a-missing-fact.md) | What if a sender's address or a link's capacity is unknown? | The start is refused, with the remedy. |
+| [no-guessed-base-layers](no-guessed-base-layers.md) | At what rate is an unknown segment booked? | At its own. |
+| [households-pay-prices](households-pay-prices.md) | Should a household have a stream? | No: one share that follows measured use does better. It is still a patch. |
+| [upward-queues-and-silences](upward-queues-and-silences.md) | Why did an upload or a silence cut downloads? | Both were taken for a queue toward the viewer. |
+| [small-transactions](small-transactions.md) | Why did a small router run out of memory? | A set changed in one large transaction. |
+| [tools-say-only-what-is-known](tools-say-only-what-is-known.md) | Why did the tools hide a full link? | Each worked out its figures by itself. |
+| [which-wrong-answers-no-design-avoids](which-wrong-answers-no-design-avoids.md) | Which wrong answers are unavoidable? | Few, and only in part. It lists the state of each. |
+| [changed-tests-of-4.0](changed-tests-of-4.0.md) | Which fault tests changed, and are they as strict? | See its verdicts. |
+| [trying-the-changes-of-4.0](trying-the-changes-of-4.0.md) | What did real processes show? | Fifteen finds, mostly where two features meet. |
 
 ## Toward 2.0
 

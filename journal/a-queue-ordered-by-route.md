@@ -26,7 +26,7 @@ The figure is the mean of each run's longest wait in seconds, with the worst in 
 | period, priority, route, rank | 9.0 (9.7) | 8.3 (9.4) | 8.0 (8.8) |
 | period, base layer, route, rank | 9.0 (9.7) | 7.2 (7.4) | 7.3 (7.4) |
 | period, priority, shuffled route, rank | 9.0 (9.7) | 8.9 (9.6) | 8.6 (9.5) |
-| **period, shuffled route, second, rank** | FIG |
+| **period, shuffled route, second, rank** | 9.0 (9.7) | 7.5 (8.1) | 8.5 (12.3) |
 
 Priority before route let later starts overtake one on their own route, and made a saved crowd among starved stewards wait 16.4 s, against 13.2 s before. With the chosen order that crowd is answered in time. Route first can starve a home, and base layer first ignores priority and shuts out large streams. Any order that changes while a start waits is as bad as the old one or worse, because stewards then disagree about it.
 

@@ -45,7 +45,7 @@ acknowledged; and one in which a relay stays dead and a link stays faded.
 
 ## The promises
 
-This table is of the ninth round. [The list of promises](../docs/promise-list.md) has replaced it, and [its allowances are gone](bugs/checker-excuses.md).
+This table is of the ninth round. [The list of promises](promise-list.md) has replaced it, and [its allowances are gone](bugs/checker-excuses.md).
 
 | promise | check | how, or why not |
 | --- | --- | --- |
@@ -404,7 +404,7 @@ Nobody else has reviewed these.
 
 ## The tenth round
 
-The promises of `60a44b9` were [listed and frozen](../docs/promise-list.md). The check [lost its excuses](bugs/checker-excuses.md), and grew from 51 runs to 115.
+The promises of `60a44b9` were [listed and frozen](promise-list.md). The check [lost its excuses](bugs/checker-excuses.md), and grew from 51 runs to 115.
 Each run now has a network namespace of its own, in which `nft` drops datagrams. `strace` makes disks hang or fill up, and relays that are started by hand have an `abandon_after_s` of 20 s.
 
 ### What the new runs catch on `60a44b9`

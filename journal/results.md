@@ -174,7 +174,7 @@ These are of the last round of fixes since `60a44b9`. Its last change of code is
 | check | result |
 | --- | --- |
 | [`make outside`](independent-check.md): 170 runs, 176,180 requests, 1,598 faults; 1.3% stolen | **It fails.** 106 runs kept every promise, 55 were late, none hung, and 9 had a wrong answer, all of them known issues. Five of those missed or undid a confirmed change, after two old disks or by a cap with no number |
-| [The 104 promises](../docs/promise-list.md) | 42 wrong, 22 late, 39 held in whole or in part, and 1 not checked |
+| [The 104 promises](promise-list.md) | 42 wrong, 22 late, 39 held in whole or in part, and 1 not checked |
 | A rolling upgrade from the real 1.0.0 under load, and rollbacks | No wrong answer, but starts were up to 31 s late. A tester found that a relay which still runs 1.0.0 [can squeeze a start in](bugs/1-0-0-squeezes-a-start-in-after-a-power-cut.md) |
 | Testers, on real processes | Three made 14 reports at `cceacff`, one of them of a confirmed stream that was stopped. Six testers of fixes made 19 more, of which nine were regressions. Six of those were mended or undone, and three stay as the price of their fixes |
 | 1,000 fresh chaos runs, **where 50,000 were wanted** | Two failed, both by known issues: a dip before a late start, and a shown start that got no answer for 95 s. Both are saved as tests. 19 had a late start, and 8 waited for dead relays |
@@ -233,7 +233,7 @@ These are of the third round of fixes since `60a44b9`, whose last change of code
 | check | result |
 | --- | --- |
 | [`make outside`](independent-check.md), at `d161da7`: 170 runs, 164,139 requests, 1,654 faults, 95 lost disks; 3.9% stolen | **It fails.** 108 runs kept every promise, 52 were late, none hung, and 10 had a wrong answer. Five of those undid a confirmed change, after two old disks or by a cap with no number. One was new: [a raise just after a restart](bugs/a-raise-just-after-a-restart.md) |
-| [The 104 promises](../docs/promise-list.md) | 42 wrong, 21 late, 40 held in whole or in part, and 1 not checked. A promise that any known issue breaks no longer counts as held |
+| [The 104 promises](promise-list.md) | 42 wrong, 21 late, 40 held in whole or in part, and 1 not checked. A promise that any known issue breaks no longer counts as held |
 | Testers, on real processes | Three found 30 bugs at `640f750`, and three more found 19 at `f82cd07`, of which none lost a confirmed change. Twenty testers of fixes made about 80 more reports, many of them of regressions. **Those of the merge of two histories still found lost changes** |
 | 10,800 fresh chaos runs, on commits from `b4368f7` to `e8085b3` | 21 failed: 11 by a dip in utility, nearly all just before a late start, and 10 by lateness. None lost a change, squeezed a start in or refused one wrongly. 151 had a late start, and 107 waited for dead relays |
 | 1,000 fresh busy trunks, at `21a32c3` | All kept every promise |
@@ -284,7 +284,7 @@ These are of the second round of fixes since `60a44b9`, whose last change of cod
 | check | result |
 | --- | --- |
 | [`make outside`](independent-check.md#the-same-runs-at-40891cd), at `40891cd`: 162 runs, 153,294 requests, 1,642 faults, 99 lost disks; 0.71% stolen | **It fails.** 107 runs kept every promise, 45 were late, none hung, and 10 had a wrong answer. Five of those undid a confirmed change, and two are not traced. The checker has lost its excuses since the first round |
-| [The 104 promises](../docs/promise-list.md) | 30 wrong, 18 late, 54 held in whole or in part, and 2 not checked |
+| [The 104 promises](promise-list.md) | 30 wrong, 18 late, 54 held in whole or in part, and 2 not checked |
 | Testers, on real processes | Three found 28 bugs, in the core, the clients and the operator's tools. Fourteen testers of fixes made about 60 more reports, many of them of regressions. **The last one still found lost data** |
 | 24,000 fresh chaos runs, on commits from `936e60f` to `99ccbaa` | 45 failed: 31 by a dip before a late start, **one by a wrong refusal**, and 13 by lateness or a wait with no end. None lost a change or squeezed a start in. 423 had a late start, and 277 waited for dead relays |
 | 600 more, at `40891cd` | 2 failed, by a dip in utility and by a wait. 10 had a late start, and 7 waited for dead relays |
@@ -326,7 +326,7 @@ These are of the first round of fixes since `60a44b9`. Each figure names its com
 | check | result |
 | --- | --- |
 | `make outside`, at `6895cf0`: 120 runs, 139,839 requests, 1,357 faults, 80 lost disks; 0.55% stolen | **It fails.** 76 runs kept every promise, 40 were late, 1 hung, and 3 had a wrong answer. None lost a confirmed change, squeezed a start in or overloaded a group |
-| [The 104 promises](../docs/promise-list.md) | 24 wrong, 16 late, 42 held and 22 not checked. At `60a44b9`, 51 were broken, 28 held and 25 were not checked |
+| [The 104 promises](promise-list.md) | 24 wrong, 16 late, 42 held and 22 not checked. At `60a44b9`, 51 were broken, 28 held and 25 were not checked |
 | 600 fresh chaos runs, at `923ffde` | **One stopped confirmed streams** (27010867, since mended). 46 had a late start, and 4 waited for dead relays |
 | 600 more, at `fde1957` | **[One squeezed a start in, and one resumed late](bugs/two-untraced-chaos-runs.md).** 39 had a late start, and 6 waited for dead relays |
 | 32 of the outside runs again, on disks, stops, caps and pauses, at `fde1957` | 25 kept every promise, 7 were late, and none was wrong |

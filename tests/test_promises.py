@@ -1,7 +1,7 @@
 """One small scenario for each main promise, through the public interface alone.
 
 `kept_promises` also has the audit check every other promise on each run. The comments give each promise's row in
-docs/promise-list.md.
+journal/promise-list.md.
 """
 
 from itertools import pairwise

@@ -2,7 +2,7 @@
 
 **Found by** the survey of `60a44b9`.
 
-**How it showed.** At `60a44b9`, `make outside` passed in all but one of its runs, and yet about half of [the promises](../../docs/promise-list.md) were broken.
+**How it showed.** At `60a44b9`, `make outside` passed in all but one of its runs, and yet about half of [the promises](../promise-list.md) were broken.
 
 **The cause.** It never dealt the faults behind most of those bugs. And where a run had once failed for a reason that the documents then admitted, the check had been taught that reason.
 

@@ -11,7 +11,7 @@ from .record import Case
 PROMISES = (*always.PROMISES, *air.PROMISES, *timely.PROMISES, *steady_states.PROMISES)
 NEED_GOOD_AIR = (*timely.MESH_TIMES, *steady_states.PROMISES, air.moves)
 """A relay that lacks news can wait or stall a stream, which costs these. So harsh air excuses nothing else."""
-PROMISE_LIST = Path(__file__).parents[2] / "docs/promise-list.md"
+PROMISE_LIST = Path(__file__).parents[2] / "journal/promise-list.md"
 
 
 def breaches(history: History, only: tuple[Callable, ...] = ()) -> dict[tuple[str, str], list[Case]]:
@@ -26,7 +26,7 @@ def breaches(history: History, only: tuple[Callable, ...] = ()) -> dict[tuple[st
 
 
 def summary(run: str, kind: str, check: str, cases: list[Case]) -> str:
-    """Names the promises for which docs/promise-list.md cites the check, or for a run's own expectations the run."""
+    """Names the promises for which journal/promise-list.md cites the check, or for a run's own expectations the run."""
     excess = max(case.excess for case in cases)
     amount = f"{100 * excess:.1f} points" if check in ("overload", "optimum") else f"{excess:.2f} s"
     promises = ", ".join(promises_citing(run if check == "expectations" else f"{check}()")) or "its own limit"

@@ -1,12 +1,12 @@
 # Every promise, and whether it holds
 
 These are the project's goals (B) and the promises of its documents (D), with the verdicts of `make outside`, a check that was written apart from the code.
-[promises.md](promises.md) and the linked pages have the exact terms. A goal is checked in its plain form, even where a proved limit narrows it.
+[promises.md](../docs/promises.md) and the linked pages have the exact terms. A goal is checked in its plain form, even where a proved limit narrows it.
 
-**At `41a1802c`, 136 of 192 runs kept every promise, 50 were only late, and 6 were wrong.** [The journal](../journal/independent-check.md#all-the-runs-at-41a1802c) has the details.
-Two show [a proved limit](promises.md#proved-limits), a *long loss*: rivals lose every datagram for over 20 s with no way round. In three, two disks go back in time while the right one is off. Those are now only late: their streams stall until it is back.
+**At `41a1802c`, 136 of 192 runs kept every promise, 50 were only late, and 6 were wrong.** [The journal](independent-check.md#all-the-runs-at-41a1802c) has the details.
+Two show [a proved limit](../docs/promises.md#proved-limits), a *long loss*: rivals lose every datagram for over 20 s with no way round. In three, two disks go back in time while the right one is off. Those are now only late: their streams stall until it is back.
 
-**Wrong** means a wrong answer, and **late** a right one that took too long. "Known" means that no run showed it, but [a known issue](known-issues.md) or proved limit does. "Held" is no proof, and "in part" says what the runs could see.
+**Wrong** means a wrong answer, and **late** a right one that took too long. "Known" means that no run showed it, but [a known issue](../docs/known-issues.md) or proved limit does. "Held" is no proof, and "in part" says what the runs could see.
 `make outside ARGS=a-name` repeats a run, and `a_name()` is a check in [tests/outside](../tests/outside) that every run must pass. A row names at most two of its checks.
 
 ## The project's goals
@@ -61,7 +61,7 @@ Two show [a proved limit](promises.md#proved-limits), a *long loss*: rivals lose
 | D18 | A stream runs on its old route until the new one is reserved. | held | `paths()`, `moves()` |
 | D19 | Base layers, durability, versions and prices survive any loss, delay or clock. | in part: no clock jumps, and no stream runs on a route of over 2.5 s | `harsh-air` |
 
-## [The ledger](ledger.md) and the disk
+## [The ledger](../docs/ledger.md) and the disk
 
 | id | promise | verdict | checked by |
 | --- | --- | --- | --- |
@@ -77,7 +77,7 @@ Two show [a proved limit](promises.md#proved-limits), a *long loss*: rivals lose
 | D29 | A stream is abandoned only after 300 s with no follower. | held | `followers-that-come-and-go` |
 | D30 | A stop is remembered for ten minutes. | held | `start-again-behind-600-stops` |
 
-## [The API and the library](api.md)
+## [The API and the library](../docs/api.md)
 
 | id | promise | verdict | checked by |
 | --- | --- | --- | --- |
@@ -97,7 +97,7 @@ Two show [a proved limit](promises.md#proved-limits), a *long loss*: rivals lose
 | D44 | `send` starts, reconnects, retries if asked, and stops when closed. | in part: not the pauses | `sends-closed-at-every-stage` |
 | D45 | `Client` retries, and never lands an old cap after a newer one. | held | `late-copies-of-requests` |
 
-## [The enforcer](operating.md) and [the gate](gate.md)
+## [The enforcer](../docs/operating.md) and [the gate](../docs/gate.md)
 
 | id | promise | verdict | checked by |
 | --- | --- | --- | --- |
@@ -112,7 +112,7 @@ Two show [a proved limit](promises.md#proved-limits), a *long loss*: rivals lose
 | D54 | Within 5 s of a gate's or relay's death, households have 90% of their unshaped speed. | held | `gate-that-dies` |
 | D55 | Unused airtime is lent, and taken back within 0.25 s. | held | `airtime-that-is-lent` |
 
-## [The origin](video.md)
+## [The origin](../docs/video.md)
 
 | id | promise | verdict | checked by |
 | --- | --- | --- | --- |
@@ -127,7 +127,7 @@ Two show [a proved limit](promises.md#proved-limits), a *long loss*: rivals lose
 | D64 | A village fetches each live segment once, and gets no viewers 5 s after its death. | **late**: by 0.14 s | `live-channel-in-a-village` |
 | D65 | Seven stock players ride out a fade and a restart. | not checked | `make players` |
 
-## [Upgrades](upgrading.md), operating and [the map](operating.md#the-map)
+## [Upgrades](../docs/upgrading.md), operating and [the map](../docs/operating.md#the-map)
 
 | id | promise | verdict | checked by |
 | --- | --- | --- | --- |
@@ -152,7 +152,7 @@ Two show [a proved limit](promises.md#proved-limits), a *long loss*: rivals lose
 | D80 | A client with no token cannot tie up a relay. | held | `hostile-requests` |
 | D81 | No member can make a relay's tables grow without bound. | held | `member-who-floods` |
 
-## Long routes and [mixed meshes](mixed-meshes.md)
+## Long routes and [mixed meshes](../docs/mixed-meshes.md)
 
 | id | promise | verdict | checked by |
 | --- | --- | --- | --- |
