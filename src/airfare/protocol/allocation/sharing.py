@@ -193,7 +193,8 @@ class Sharing:
             self._adopt(draft)
         is_rested = now >= self._shared_at + self.rest_s
         if not is_rested and now < self._still_air.bargain.closes_at:
-            is_rested = now >= self.pooling.still_at  # A bargain paces its own rounds, and needs many to settle.
+            # A bargain paces its own rounds, and needs many to settle. But starts that are waiting come first.
+            is_rested = now >= self.pooling.still_at and not any(group.load.applying for group in zone.groups)
         is_due = is_rested and now >= self.plan_at
         if planned and (is_due or any(group.load.planned > MAX_LOAD for group in delays)):
             self.plan_at = now + c.TICK_S
