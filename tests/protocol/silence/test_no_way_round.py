@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from airfare.model.stream import State
-from airfare.protocol.constants import QUEUE_PERIOD_S
 from airfare.protocol.relay import Relay
 from airfare_lab.scenario import Control, Crash, Heal, Hearing, Partition, Pause, Restart, Resume, Stop
 from tests.protocol.meshes import link, rates, replies, start
@@ -74,16 +73,12 @@ def test_both_sides_admit_only_the_starts_that_fit_together(pair):
     assert {each.stream for each in starts if admitted_at(lines, each.stream)} == {"aA0", "aA1", "bB0", "bB1"}
 
 
-@pytest.mark.parametrize("apart_s", [2, QUEUE_PERIOD_S])
-def test_three_sides_that_are_all_silent_to_each_other_admit_only_the_starts_that_fit(apart_s):
-    """Starts that set out a whole period apart are admitted in that order."""
+def test_three_sides_that_are_all_silent_to_each_other_admit_only_the_starts_that_fit():
     links, pairs = ("aA", "bB", "cC"), ["ab", "bc", "ac"]
-    starts = [start(12 + apart_s * n, ends, f"{ends}{n}", "300") for n in range(2) for ends in links]
+    starts = [start(12 + 2 * n, ends, f"{ends}{n}", "300") for n in range(2) for ends in links]
     broken, lines = play(pairs, [*pairs, *(pair[::-1] for pair in pairs)], (10, 40), *starts, mbps=1, links=links)
     assert not broken & WRONG
-    admitted = {each.stream for each in starts if admitted_at(lines, each.stream)}
-    assert len(admitted) == 3
-    assert admitted == {"aA0", "bB0", "cC0"} or apart_s < QUEUE_PERIOD_S
+    assert {each.stream for each in starts if admitted_at(lines, each.stream)} == {"aA0", "bB0", "cC0"}
 
 
 @pytest.mark.parametrize("after_s", [0.1, 0.6, 8])
