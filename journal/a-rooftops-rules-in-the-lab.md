@@ -76,6 +76,11 @@ In the first 10 s of a town of 150 relays, 81 streams start:
 Without stand-ins, two full zones that first touch are overloaded for 2.25 s, which is worse than a late start. The [long stand-in](experiments/a-long-stand-in.patch) made starts on a ring of zones wait for over 22 s on three seeds of five. So this is open.
 A stand-in that only cuts, and owns no link, would void no permit. It was not built.
 
+**A late start after a power cut.** In `demo` with 60 relays, all restart at 22 s, and a start of six hops is due by 32 s. Its debts were repaid by 25.9 s, but a stranger came into earshot of its path at 27 s.
+That made a crowd, so a steward left office for a senior one. The stranger also stayed a visitor for 2 s, which clears no start. Mending either alone gained nothing.
+Now, for 11.8 s after a restart, newcomers make no crowd, and a relay joins a zone in earshot at once. On five simulated seeds the answer comes at 29.4 to 29.9 s, where it came at 31.2 to 31.7 s.
+A former neighbour that is out of range is also waited for, until a search finds it. Joining its zone before the search gained only 0.3 s more on average, and was left out.
+
 **Streams that resume on an old route.** In 120 simulated runs, a stream resumed on a replaced route 8 times, 0.5 to 1.4 s after routing had changed, and left it within 3 s. The news of the move was still on its way home, or the stream was waiting for fences.
 Its old path was reserved, so no group was overloaded. The overload of 3.25 s among 600 real relays was not reproduced, and its record is lost.
 

@@ -37,6 +37,7 @@ class Host(Protocol):
     prices: LinkPrices
     rng: Random
     courier: Courier
+    debts: Debts
     seniority: Seniority
 
     def take_office(self, channel: int, seniority: Seniority) -> Zone: ...
@@ -167,8 +168,10 @@ class Channel:
 
     def _review(self) -> None:
         routes = self._host.routes
+        around = self.neighbourhood
+        is_in_a_crowd = around.is_crowded_without_newcomers if self._is_recovering else around.is_crowded
         for zone in self._zones.values():
-            zone.choose_route(routes.address, self.neighbourhood.is_crowded)
+            zone.choose_route(routes.address, is_in_a_crowd)
         if self.own and not self.own.is_ours:
             self._heed_warnings(self.own)
         has_left = self._leave_failed_zones()
@@ -191,6 +194,11 @@ class Channel:
             self._announce(zone)
             if not (zone.route or zone.heard or zone.id in self.memberships):
                 routes.remove(zone)
+
+    @property
+    def _is_recovering(self) -> bool:
+        """Whether starts may have waited for our restart, and so have no time to wait for a newcomer or a steward."""
+        return self._clock.now < self._host.debts.recovers_until
 
     def _heed_warnings(self, zone: Zone) -> None:
         """On slow hops there is no time to wait for a steward that seems dead, or for a distant one to meet a stranger.
@@ -279,7 +287,8 @@ class Channel:
         """Begins a session with each steward that needs to hear from us. Returns those that need new stamps.
 
         A relay that has only just come into earshot of a zone is a visitor there. It can leave again without a new era,
-        so hearing that comes and goes does not keep voiding the permits of its own zone.
+        so hearing that comes and goes does not keep voiding the permits of its own zone. But a visitor keeps starts
+        waiting, so a relay that has just restarted joins at once.
         """
         joined, owners = [], set(self._owners())
         for zone in self._zones.values():
@@ -287,7 +296,7 @@ class Channel:
                 continue
             membership = self.memberships.get(zone.id)
             anchors = [] if membership and membership.is_member else self._anchors_in_earshot(zone)
-            is_rival = any(map(self.neighbourhood.has_lasted, anchors))
+            is_rival = any(self._is_recovering or self.neighbourhood.has_lasted(peer) for peer in anchors)
             must_join = zone is self.own or zone.id in owners or is_rival or self._is_sought_in(zone)
             if membership is None and (must_join or anchors or any(map(zone.role_of, self.guards))):
                 mailbox = self._host.connect(zone)

@@ -5,6 +5,7 @@ have had time to come back. The streams that it has meanwhile may be others, so 
 If the relay at the other end remembers more, its figure replaces that.
 """
 
+import math
 from collections import Counter
 from collections.abc import Callable
 from typing import TypeAlias
@@ -54,6 +55,7 @@ class Debts:
         self._kept_running: set[Peer] = set()
         self._complete_hops = 0  # as in `LinkSeats`
         self._clock, self._lapses_at = clock, clock.now + OWED_S
+        self.recovers_until = -math.inf if self.memory is Memory.WHOLE else self._lapses_at  # even if repaid early
         self._repayment = Alarm(clock, self._check_for_repayment)
         if self.memory is not Memory.WHOLE:
             self._repayment.within(REPAYMENT_CHECK_S)

@@ -53,6 +53,11 @@ class Neighbourhood:
     def fleeting(self) -> tuple[int, ...]:
         return tuple(sorted(peer.tag for peer in self._arriving | self._departing if peer not in self._lasting))
 
+    @property
+    def is_crowded_without_newcomers(self) -> bool:
+        """Leaves out the relays that have come into earshot since our start."""
+        return self.is_crowded and len(self.heard.keys() - self.partners.keys() - self._heard_since.keys()) >= CROWD
+
     def has_lasted(self, peer: Peer) -> bool:
         """Whether a relay that we hear has been in range for long enough to count as a rival."""
         return peer not in self._arriving or peer in self._lasting
