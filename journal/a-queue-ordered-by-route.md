@@ -28,10 +28,12 @@ The figure is the mean of each run's longest wait in seconds, with the worst in 
 | period, priority, shuffled route, rank | 9.0 (9.7) | 8.9 (9.6) | 8.6 (9.5) |
 | period, shuffled route, second, rank | 9.0 (9.7) | 7.5 (8.1) | 8.5 (12.3) |
 | as chosen, but a backlog's time is rounded up | 9.9 (13.7) | | |
-| **second or a backlog's period, priority, shuffled route, rank** | 9.1 (10.4) | FIG |
+| **second or a backlog's period, priority, shuffled route, rank** | 9.1 (10.4) | 9.4 (10.7) | 8.5 (9.6) |
 
 A period of 4 s for all starts was tried first, and each form of it broke an order that tests demand. With priority before route, a later start of a higher priority overtook a waiting one. With route before priority, a start of priority 5 lost to one of priority 0 that was asked for at the same instant. A period of 2 s lost the gain: the outage took 10.9 s (13.3).
 
 Route first can starve a home, and base layer first ignores priority and shuts out large streams. Any order that changes while a start waits is as bad as the old one or worse, because stewards then disagree about it.
+
+The chosen order gains nothing on scramble 55, which is late for about one seed in four and keeps an expected failure. Its test with its own seed still passes only by the draw.
 
 **Wrong guesses.** Lost datagrams were the first suspect, but the wait is 8.5 s with no loss, and more copies of a start's news changed the mean by 0.1 s at most. Refusing overdue starts sooner made it worse.

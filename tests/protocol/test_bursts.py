@@ -113,7 +113,13 @@ def test_a_steady_flow_of_starts_on_a_long_route_does_not_hold_up_the_earlier_on
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/starts-starved-each-other.md")
 def test_a_long_queue_is_worked_off_in_time_whichever_datagrams_are_lost():
     for seed in range(60, 90):
         kept_promises(replace(scramble(66, rough=False), seed=seed))
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/a-queue-ordered-by-route.md")
+def test_a_queue_that_forms_within_a_second_is_worked_off_in_time_whichever_datagrams_are_lost():
+    for seed in range(201, 231):
+        kept_promises(replace(scramble(55, rough=False), seed=seed))
