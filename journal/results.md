@@ -1,5 +1,23 @@
 # Results
 
+## Toward 4.0
+
+`airfare emulate` played three fresh evenings of 600 relays, alternately at `017e4e53` and `c3878c97`, on 32 AMD EPYC cores. An independent referee found no broken promise in any run. A miss is bold.
+
+| seeds 94101, 94102, 94103 | aim | `017e4e53`, under easier rules | `c3878c97`, under a rooftop's |
+| --- | --- | --- | --- |
+| picture | 0.98 | 0.981, 0.983, 0.983 | **0.974, 0.976, 0.974** |
+| median start, s | 2 | **2.39, 2.19, 2.26** | **3.34, 3.19, 3.18** |
+| slowest 1% of starts, s | 3.6 | **4.21, 3.93, 3.85** | **5.03, 5.05, 4.87** |
+| a relay's processor, % | 0.4 | **0.91, 0.74, 0.73** | **0.85, 0.80, 0.97** |
+| its control traffic, kbps | 3 | **5.8, 5.8, 5.3** | **5.8, 5.5, 5.3** |
+| switches that viewers see, for each stream-minute | 2 | 1.99, **2.20, 2.11** | 1.83, 2.00, 2.00 |
+| longest overload, s | 1.9 | 1.55, 1.55, 1.65 | 0.95, 1.30, 0.85 |
+
+The host took up to 716 s of processor time from one run, so the processor's row shows no difference. In simulation, [the wait for fences](a-rooftops-rules-in-the-lab.md) explains nearly all of the lower picture and the later starts. Three small changes to the protocol came after `c3878c97`: the final order of the queue, bargains at slow stewards, and joining zones after a restart.
+
+[The busy gateway](a-recovery-costs-what-has-changed.md) and [households](households-pay-prices.md) have their own figures.
+
 ## 2.0
 
 The protocol is final at `daae71f5`. Three figures in a cell are three seeds. Where `938e6bbb` has three too, the two ran alternately on 32 AMD EPYC cores. Scenarios ran on real processes unless a row says otherwise. A miss is bold.
