@@ -90,3 +90,7 @@ An address with no host on the last relay's LAN is `active` until its first pack
 Where nothing can be known, the grant should not suggest that it is. A stream that left by an uplink (W30), or by a mesh link that its last relay does not list (W35), had a grant like that of one which reached its viewer.
 It now has `beyond`, the router that takes its packets. Using `tail` for that was rejected, since a tail is a link with reserved airtime, and the map and the audit count it as one.
 Refusing such streams would refuse every upload, and every household that has its own router.
+
+## A test whose fault healed itself
+
+The test of a former MAC address failed now and then, with no stall. In 62 of 150 traced runs, the next relay was about to confirm its own ARP entry. Its request corrected the planted entry, and the packets arrived again, so the stream was rightly `active`. In the other 88 the entry stayed and the stream stalled. The test now plants a permanent entry.

@@ -160,9 +160,11 @@ def test_a_stream_that_the_reverse_path_filter_drops_stalls(roofs):
 
 
 def test_a_stream_stalls_while_its_next_hops_arp_entry_has_a_former_mac_address(roofs):
+    """The entry is permanent, or an ARP request from b would correct it, and the packets would arrive again."""
+
     async def story():
         entry = f"{roofs['b'].v4} dev to-b"
-        roofs["a"].namespace.run(f"ip neigh replace {entry} lladdr 02:00:00:00:00:99 nud reachable")
+        roofs["a"].namespace.run(f"ip neigh replace {entry} lladdr 02:00:00:00:00:99 nud permanent")
         await row.stalls_at("b")
         roofs["a"].namespace.run(f"ip neigh del {entry}")
         await row.arrives()
