@@ -16,6 +16,9 @@
 
 The host took up to 716 s of processor time from one run, so the processor's row shows no difference. In simulation, [the wait for fences](a-rooftops-rules-in-the-lab.md) explains nearly all of the lower picture and the later starts. Three small changes to the protocol came after `c3878c97`: the final order of the queue, bargains at slow stewards, and joining zones after a restart.
 
+At `12031613`, one run of `faults` on 600 real processes (seed 94111, 32 Intel Xeon cores) broke no promise. Its picture was **0.953** (aim 0.955), served **0.873** (0.9), and the slowest 1% of recoveries took **8.35 s** (6).
+Of 600 chaos runs from seed 95200000, two were wrong, both under one-way loss, and neither is traced. In 95200061 a load of 0.954 lasted 0.27 s too long, and in 95200593 utility stayed at 57% of the optimum.
+
 [The busy gateway](a-recovery-costs-what-has-changed.md) and [households](households-pay-prices.md) have their own figures.
 
 ## 2.0
