@@ -8,6 +8,8 @@ A change is *as strict* if what was confirmed still stands, and what waits or is
 
 No passing test was given the mark of an expected failure. But the first three below now accept what they used to forbid, and the fourth lost its hardest cases.
 
+A second model read the later changes, up to `12031613`, and found none looser. They lift one expected failure, add another as a new test, and make a planted ARP entry permanent.
+
 ## Looser
 
 | test or checker | what changed | what was done |
