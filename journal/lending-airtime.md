@@ -157,7 +157,7 @@ So we lead on `crowded` only with a player that is hurt this much by starvation.
 | the same, but the others take turns of 600 kB | 2 | 27.8 | 6.5 | 53.1 | 366 | 72 |
 
 Serving as many as fit is the mission's own idea, and it gives the best mean: in one run, eight of the fourteen scored 43 or more. But a gate cannot refuse a player, or make it wait. Shaka gives up for good after two timeouts, so a waiting household needs a trickle, and a
-trickle sets off the bans. Turns failed for the same reason. We kept equal airtime as the default, because the aim is also the worst player, and [an operator can choose the other](../docs/gate.md#when-more-want-to-watch-than-fit).
+trickle sets off the bans. Turns failed for the same reason. We kept equal airtime as the default, because the aim is also the worst player, and [an operator can choose the other](../docs/gate.md).
 
 Two smaller faults showed in the traces. A download that was priced out drew so little that the gate stopped its stream, and it came back as a film. And a slow page of 1 MB was taken for a download just before its end, and then took 30 s more.
 

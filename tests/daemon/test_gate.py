@@ -31,7 +31,10 @@ def setup_after_a_reload(tmp_path, monkeypatch):
 
 def test_a_new_pool_reaches_the_gate_while_a_new_interface_waits_for_a_restart(setup_after_a_reload):
     setup = setup_after_a_reload(RELAY + INTERFACE + POOL.format("10.64.0.0/16"))
-    assert (setup.interfaces, setup.settings.households[0].prefix) == (["wlan0"], "10.64.0.0/16")
+    assert ([each.name for each in setup.radio.interfaces], setup.settings.households[0].prefix) == (
+        ["wlan0"],
+        "10.64.0.0/16",
+    )
 
 
 def test_a_gate_whose_table_is_removed_stops_managing_households(setup_after_a_reload):

@@ -7,13 +7,12 @@ import typer
 
 
 def gate(config: Annotated[Path, typer.Option(help="The relay's TOML file, which has a `gate` table.")]) -> None:
-    """Request bandwidth for households, at the relay where their traffic enters the mesh. SIGTERM stops it."""
+    """Share the mesh among households, at the relay where their traffic enters the mesh. SIGTERM stops it."""
     from airfare.daemon.config import ConfigError
     from airfare.daemon.gate import run_gate
-    from airfare.radio.linux.datapath.programs import ProgramError
 
     try:
         run_gate(config)
-    except (ConfigError, ProgramError) as error:
+    except ConfigError as error:
         typer.echo(f"airfare: {config}: {error}", err=True)
         raise typer.Exit(2) from None

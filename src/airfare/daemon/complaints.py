@@ -4,15 +4,13 @@ import asyncio
 import time
 from contextlib import suppress
 from functools import cached_property
-from ipaddress import ip_network
+from ipaddress import ip_address, ip_network
 from typing import TYPE_CHECKING
 
 from airfare.daemon.setbacks import address_of
 from airfare.daemon.settings import Settings
 from airfare.daemon.shell import Shell
-from airfare.gate.household import Household
-from airfare.gate.settings import ListedPool
-from airfare.model.gate import REASONS
+from airfare.gate.ways import address_in, names_on_the_way
 from airfare.model.households import HouseholdAnswer, ListedHousehold, Setback, first_address
 from airfare.model.status import SessionStatus
 from airfare.model.stream import Borrowing, Cause, DeadEnd, Explain, Reply, Result, State
@@ -72,7 +70,7 @@ class Complaints:
         )
         session = max(own, key=_importance, default=None)
         setback = self._shell.setbacks.last(is_its)
-        to = str(address_of(text.strip().partition("%")[0]) or _some_address(household.prefixes[0]))
+        to = str(address_of(text.strip().partition("%")[0]) or address_in(household.prefixes[0]))
         kbps, reply = await asyncio.gather(self._measure(household), self._ask_path(session))
         rate = f"is being sent {rate_words(kbps)}" if kbps else "is being sent nothing"
         if kbps is None:
@@ -119,16 +117,10 @@ class Complaints:
             return "and its path has not said where the bottleneck is"
         if isinstance(hop := self._shell.next_hop(RouteQuery(to)), DeadEnd) and hop is not DeadEnd.LOOKING:
             return f"and has no stream, because relay {self._shell.name} {DEAD_ENDS[hop]}"
-        gate = self._shell.gate.status
-        for each in gate.report.named if gate else ():
-            if each.household in household.prefixes:
-                return f"and has no stream to show its bottleneck, because {REASONS[each.reason]}"
-        reason = (
-            "the gate starts one only for slow, lasting transfers" if gate and gate.running else "no gate runs here"
-        )
-        if gate and sum(gate.report.unmanaged.values()) > len(gate.report.named):
-            reason = "it draws little or is unmanaged (see `airfare doctor`)"
-        return f"and has no stream to show its bottleneck, because {reason}"
+        gate, radio = self._shell.gate.status, self._settings.config.radio
+        if not (gate and gate.running and isinstance(radio, LinuxSettings)):
+            return "and has no stream to show its bottleneck, because no gate runs here"
+        return gate.report.bottleneck_words(names_on_the_way(ip_address(to), radio))
 
     def _setback_words(self, setback: Setback | None) -> str:
         if setback is None:
@@ -142,10 +134,6 @@ class Complaints:
 def _importance(session: SessionStatus) -> tuple[bool, float]:
     """A stream that is held up is the likelier reason for a complaint."""
     return session.grant.state is not State.ACTIVE, session.delivered_kbps or session.grant.kbps
-
-
-def _some_address(prefix: str) -> str:
-    return Household(ListedPool.of(prefix), first_address(prefix)).to(lambda _: True)
 
 
 def _title(household: ListedHousehold) -> str:

@@ -54,14 +54,9 @@ class Settings:
 
     def _household_at(self, address: IPv4Address | IPv6Address) -> ListedHousehold:
         """One that is not listed is named by its prefix in the gate's pool, or else by the address itself."""
-        if listed := self.households.at(address):
-            return listed
-        for pool in self.config.pools:
-            for half in (half for half in pool.halves if address in ip_network(half.prefix)):
-                own, blocks = ip_network((address.packed, half.length), strict=False), pool.dual_stack
-                other = blocks.other_prefix(own) if blocks else None
-                prefixes = tuple(map(str, sorted(filter(None, (own, other)), key=lambda each: each.version)))
-                return ListedHousehold(prefixes[0], prefixes)
+        gate = self.config.gate
+        if known := self.households.at(address) or (gate and gate.household_at(address)):
+            return known
         own = ip_network(address.packed)
         return ListedHousehold(str(own.network_address), (str(own),))
 

@@ -92,7 +92,7 @@ class Mesh:
         )
 
     async def start_airfare(self) -> None:
-        """The gateways gate what households receive, and the households' own rooftops what they send."""
+        """The gateways run gates, and so do the households' own rooftops, whose gates have nothing to shape."""
         inhabited, paths = {household.plan.at for household in self.households}, self.paths()
         for name, rooftop in self.rooftops.items():
             uploads = "" if rooftop in self.gateways else f'uploads_to = "{self.rooftops[paths[name][0]].v4}"'

@@ -88,7 +88,7 @@ class Rooftop:
 
     def _start(self, command: str, *flags: str) -> "subprocess.Popen[bytes]":
         """With only the privileges that the systemd units give."""
-        privileges = "+net_admin,+net_raw" if command == "relay" else "+net_admin"
+        privileges = "+net_admin,+net_raw" if command == "relay" else "+net_admin,+net_raw,+bpf"
         wrappers = "nice", "-n", self.niceness, "setpriv", f"--bounding-set=-all,{privileges}"
         arguments = *wrappers, self.program, command, "--config", self.config, *flags
         return self.namespace.spawn(arguments, self.folder / f"{command}.log")

@@ -16,7 +16,7 @@ from itertools import count
 
 from msgspec import Struct
 
-from airfare.gate.rules import QUIC_PORT
+from airfare.gate.classifier import QUIC_PORT
 from airfare.model.marks import VOICE_MARK
 from airfare.radio.linux.shaping.ceilings import SMALL_BYTES
 from airfare_lab.packets.mesh import Mesh

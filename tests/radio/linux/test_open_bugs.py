@@ -6,8 +6,6 @@ from types import SimpleNamespace
 
 import pytest
 
-from airfare.gate.household import HouseholdUsage
-from airfare.gate.settings import GateSettings
 from airfare.protocol.constants import MAX_LENDING_GROUPS
 from airfare.radio.capacity.estimator import LENT_CUTS
 from airfare.radio.capacity.health import Strain
@@ -140,13 +138,3 @@ def test_a_new_film_among_hundreds_has_a_loan_at_once(monkeypatch):
     schedule.loans()
     borrowers[STREAMS.start] = borrower(500, FIRST, g=1000)
     assert STREAMS.start in schedule.loans().streams
-
-
-@pytest.mark.parametrize("seconds", [5, 60])
-@open_bug("a player needs room to climb, and the gate cannot tell whether it wants to")
-def test_a_households_stream_reserves_at_most_twice_its_use(seconds):
-    usage = HouseholdUsage(0, GateSettings())
-    usage.granted_kbps = 8000
-    for second in range(1, seconds + 1):
-        usage.sample(second, 125 * 1000, paused=True)
-    assert usage.terms().ladder[-1][0] <= 2000

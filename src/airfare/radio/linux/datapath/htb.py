@@ -16,7 +16,11 @@ TOP = 0  # the parent of a class that hangs from the root queue itself
 _NEW_QDISC, _DELETE_QDISC, _GET_QDISC, _NEW_CLASS, _DELETE_CLASS, _GET_CLASS, _NEW_FILTER = 36, 37, 38, 40, 41, 42, 44
 _MESSAGE = struct.Struct("=4xiIII")  # the interface's index, a handle, its parent, and a filter's priority and protocol
 _KIND, _OPTIONS, _STATISTICS = 1, 2, 7
-_ROOT, _OURS = 0xFFFF_FFFF, MAJOR << 16
+_DELETE_FILTER, _GET_FILTER = 45, 46
+_ROOT, _HOOKS, _INWARD, _OUTWARD = 0xFFFF_FFFF, 0xFFFF_FFF1, 0xFFFF_FFF2, 0xFFFF_FFF3  # parents. See tc-bpf(8)
+_SPLITTER = 1 << 16
+_LAST_FILTER = 0xAF00 << 16  # the priority of a diversion, so that the operator's own filters come first
+_STOLEN, _REDIRECT = 4, 1
 _RATE = struct.Struct("=xB6xI")  # the link layer, and bytes a second
 _ETHERNET = 1  # The kernel wants a table of transmission times unless it is told the link layer.
 _CLASS = struct.Struct("=III4xI")  # after the two rates: their bursts in ticks, the quantum, and the priority
@@ -83,62 +87,89 @@ class Qdisc(Struct, frozen=True):
 class Requests:
     """Builds the requests about one device. A class is known by its number under our root queue."""
 
-    def __init__(self, index: int) -> None:
-        self.index = index
+    def __init__(self, index: int, major: int = MAJOR) -> None:
+        self.index, self._ours = index, major << 16
 
-    def add_root(self, default_class: int) -> Request:
+    def add_root(self, default_class: int, parent: int = _ROOT) -> Request:
         options = attribute(2, struct.pack("=III8x", 3, 10, default_class))  # HTB's version, and its usual `r2q`
-        return Request(_NEW_QDISC, CREATE | EXCLUSIVE, self._about(_OURS, _ROOT) + _of_kind("htb", options))
+        return Request(_NEW_QDISC, CREATE | EXCLUSIVE, self._about(self._ours, parent) + _of_kind("htb", options))
+
+    def add_root_that_splits(self, above_bytes: int) -> list[Request]:
+        """Our HTB is then the child of a TBF that limits no rate. A packet that has no class does not wait."""
+        splitter = self._about(_SPLITTER, _ROOT) + _splitting(ByteFifo(_MAX_U32, above_bytes))
+        return [Request(_NEW_QDISC, CREATE | EXCLUSIVE, splitter), self.add_root(0, _SPLITTER | 1)]
+
+    def add_hooks(self) -> Request:
+        """A `clsact`. The kernel refuses it if the device has one, or has an `ingress` queue."""
+        return Request(_NEW_QDISC, CREATE | EXCLUSIVE, self._about(0xFFFF_0000, _HOOKS) + text(_KIND, "clsact"))
+
+    def divert(self, program_fd: int, to_index: int, *, is_inward: bool) -> Request:
+        """A filter that sends the packets that an eBPF program matches through an IFB device."""
+        redirect = attribute(2, struct.pack("=8xi8xiI", _STOLEN, _REDIRECT, to_index))
+        actions = attribute(1, attribute(1, _of_kind("mirred", redirect)))
+        options = actions + u32(6, program_fd) + text(7, "airfare")
+        return Request(_NEW_FILTER, CREATE | EXCLUSIVE, self._about_diversion(1, is_inward) + _of_kind("bpf", options))
+
+    def get_diversion(self, *, is_inward: bool) -> Request:
+        return Request(_GET_FILTER, 0, self._about_diversion(1, is_inward))
+
+    def delete_diversion(self, *, is_inward: bool) -> Request:
+        return Request(_DELETE_FILTER, 0, self._about_diversion(0, is_inward) + text(_KIND, "bpf"))
 
     def delete_root(self) -> Request:
         """The kernel refuses it if the root queue is someone else's."""
-        return Request(_DELETE_QDISC, 0, self._about(_OURS, _ROOT))
+        return Request(_DELETE_QDISC, 0, self._about(self._ours, _ROOT))
 
     def set_class(self, number: int, wanted: HtbClass) -> Request:
         rate, ceiling = _bytes_per_s(wanted.kbps), _bytes_per_s(wanted.ceiling_kbps)
         bursts = _ticks(wanted.burst_bytes, rate), _ticks(wanted.ceiling_burst_bytes, ceiling)
         rates = _RATE.pack(_ETHERNET, rate) + _RATE.pack(_ETHERNET, ceiling)
         options = attribute(1, rates + _CLASS.pack(*bursts, wanted.quantum, wanted.priority))
-        about = self._about(_OURS | number, _OURS | wanted.parent)
+        about = self._about(self._ours | number, self._ours | wanted.parent)
         return Request(_NEW_CLASS, CREATE, about + _of_kind("htb", options))
 
     def delete_class(self, number: int) -> Request:
-        return Request(_DELETE_CLASS, 0, self._about(_OURS | number, 0))
+        return Request(_DELETE_CLASS, 0, self._about(self._ours | number, 0))
 
     def set_leaf(self, number: int, leaf: Leaf) -> Request:
         """A FIFO of the same kind is resized, and keeps its packets. An fq_codel has to be deleted first."""
         handle = 0
         if isinstance(leaf, ByteFifo):
-            limits = _RATE.pack(_ETHERNET, _MAX_U32) + struct.pack("=12xI8x", min(leaf.bytes, _MAX_U32))
             handle = number << 16 if number < _AUTOMATIC_HANDLES else 0
-            queue = _of_kind("tbf", attribute(1, limits) + u32(6, leaf.splits_above_bytes))
+            queue = _splitting(leaf)
         elif isinstance(leaf, Fifo):
             queue = _of_kind("pfifo", struct.pack("=I", leaf.packets))
         else:
             queue = _of_kind("fq_codel", u32(2, leaf.packets) + u32(5, leaf.flows))
-        return Request(_NEW_QDISC, CREATE | REPLACE, self._about(handle, _OURS | number) + queue)
+        return Request(_NEW_QDISC, CREATE | REPLACE, self._about(handle, self._ours | number) + queue)
 
     def delete_leaf(self, number: int) -> Request:
-        return Request(_DELETE_QDISC, 0, self._about(0, _OURS | number))
+        return Request(_DELETE_QDISC, 0, self._about(0, self._ours | number))
 
     def classify_arp(self, number: int) -> Request:
         """A u32 filter, 800::1, whose one key matches every ARP frame."""
-        about = _MESSAGE.pack(self.index, 0x8000_0001, _OURS, 1 << 16 | socket.htons(_ARP))
+        about = _MESSAGE.pack(self.index, 0x8000_0001, self._ours, 1 << 16 | socket.htons(_ARP))
         selector = struct.pack("=BxB13x16x", 1, 1)  # It is terminal, and has one key, whose mask is 0.
-        return Request(_NEW_FILTER, CREATE, about + _of_kind("u32", u32(1, _OURS | number) + attribute(5, selector)))
+        return Request(
+            _NEW_FILTER, CREATE, about + _of_kind("u32", u32(1, self._ours | number) + attribute(5, selector))
+        )
 
     def classify_by(self, program: Sequence[bpf.Step]) -> Request:
         """A filter, after that for ARP, whose program returns the whole identifier of a class, or 0 for none."""
-        about = _MESSAGE.pack(self.index, 1, _OURS, 2 << 16 | socket.htons(_ANY_PROTOCOL))
+        about = _MESSAGE.pack(self.index, 1, self._ours, 2 << 16 | socket.htons(_ANY_PROTOCOL))
         options = attribute(4, struct.pack("=H", len(program))) + attribute(5, bpf.assemble(program))
         return Request(_NEW_FILTER, CREATE, about + _of_kind("bpf", options))
 
+    def classify_by_ebpf(self, program_fd: int) -> Request:
+        about = _MESSAGE.pack(self.index, 1, self._ours, 1 << 16 | socket.htons(_ANY_PROTOCOL))
+        return Request(_NEW_FILTER, CREATE, about + _of_kind("bpf", u32(6, program_fd) + text(7, "airfare")))
+
     def get_class(self, number: int) -> Request:
         """The kernel answers this request only if it is asked to echo."""
-        return Request(_GET_CLASS, ECHO, self._about(_OURS | number, 0))
+        return Request(_GET_CLASS, ECHO, self._about(self._ours | number, 0))
 
     def list_classes(self) -> Request:
-        return Request(_GET_CLASS, 0, self._about(0, _OURS))
+        return Request(_GET_CLASS, 0, self._about(0, self._ours))
 
     def list_qdiscs(self) -> Request:
         return Request(_GET_QDISC, 0, self._about(0, 0))
@@ -152,6 +183,10 @@ class Requests:
 
     def _about(self, handle: int, parent: int) -> bytes:
         return _MESSAGE.pack(self.index, handle, parent, 0)
+
+    def _about_diversion(self, handle: int, is_inward: bool) -> bytes:
+        parent = _INWARD if is_inward else _OUTWARD
+        return _MESSAGE.pack(self.index, handle, parent, _LAST_FILTER | socket.htons(_ANY_PROTOCOL))
 
 
 def is_deletion(request: Request) -> bool:
@@ -174,6 +209,11 @@ def has_rates_of(reply: bytes, wanted: HtbClass) -> bool:
 def parse_counts(reply: bytes) -> Counts:
     found = attributes(attributes(reply[_MESSAGE.size :])[_STATISTICS])
     return Counts(*_SENT.unpack_from(found[_SENT_STATISTICS]), *_QUEUED.unpack_from(found[_QUEUE_STATISTICS]))
+
+
+def _splitting(fifo: ByteFifo) -> bytes:
+    limits = _RATE.pack(_ETHERNET, _MAX_U32) + struct.pack("=12xI8x", min(fifo.bytes, _MAX_U32))
+    return _of_kind("tbf", attribute(1, limits) + u32(6, fifo.splits_above_bytes))
 
 
 def _of_kind(kind: str, options: bytes) -> bytes:

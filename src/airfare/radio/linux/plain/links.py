@@ -69,6 +69,9 @@ class PlainLinks:
         """`on_news` is called when a route may have come to lead elsewhere."""
         self.crossings: Sequence[Crossing] = ()  # The radio keeps these two up to date.
         self.uses: Mapping[str, LinkUse] = {}
+        self.gated_kbps: Mapping[
+            str, int | None
+        ] = {}  # A gate learns these links and shapes them, so they need no fence.
         self._gaps, self._pinger, self._interceptor = gaps, Pinger(), Interceptor()
         self._exits: dict[str, Interface] = {}  # of the links in the last survey
         self._measured: set[str] = set()  # those of them whose first hops had their figures, if they have any
@@ -153,6 +156,8 @@ class PlainLinks:
                 link = replace(link, kbps=0)
             if plain := self._links.get(name):
                 link, plain.is_stale = replace(link, limit_kbps=plain.limit_kbps, brake_kbps=plain.brake_kbps), False
+            if name in self.gated_kbps:
+                link = replace(link, limit_kbps=self.gated_kbps[name], brake_kbps=None)
             links[name] = replace(link, is_gap=name in far, is_tail=name not in far)
         return links
 
@@ -231,7 +236,10 @@ class PlainLinks:
             self._ticked.clear()
             sent, now = await fences.sent_bytes(), time.monotonic()
             for name, link in self._links.items():
-                link.learn(now, sent.get(name, SentBytes()), self.uses.get(name))
+                if name in self.gated_kbps:
+                    link.autorate.forget()
+                else:
+                    link.learn(now, sent.get(name, SentBytes()), self.uses.get(name))
             wanted = (name for name, each in self._links.items() if self._needs_a_fence(each))
             mtu = max((each.mtu for each in self._scout.machine.devices if each), default=0)
             fences.order({name: replace(self._links[name].order, mtu=mtu) for name in wanted})
@@ -242,6 +250,8 @@ class PlainLinks:
         """Once its first router runs a relay again, what was learned of it must hold nobody back."""
         router = self._scout.routers.get(link.way) if link.way else None
         is_replaced = router and self._is_a_neighbour(router)
+        if link.settings.name in self.gated_kbps:
+            return False
         return bool(link.settings.prefixes or (link.panel.members and not is_replaced))
 
     async def _keep_probing(self) -> None:

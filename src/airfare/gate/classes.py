@@ -1,0 +1,106 @@
+"""The HTB classes that one direction's groups and shares call for. Nothing here does any I/O.
+
+    an interface ── a first hop ── a link ─┬─ streams of the API, which never wait here
+                                           └─ a household, at its plan ─┬─ calls, sure of an equal share
+                                                                        └─ bulk
+
+Each group has its limit as its ceiling. HTB charges a packet to all its ancestors, even if it was sent on its own
+class's rate. So whatever streams and calls send is taken from the households' turns at once, in the kernel.
+"""
+
+import math
+from collections.abc import Iterable
+from functools import lru_cache
+from typing import NamedTuple
+
+from airfare.gate.numbers import Part, household_class, link_class, streams_class
+from airfare.gate.shares import BUSY_KBPS, LEAST_LEFT, Group, Share
+from airfare.radio.linux.datapath.htb import TOP, FairQueue, Fifo, HtbClass, Leaf
+
+UNLIMITED_KBPS = 30_000_000
+LEAST_KBPS = 0.2  # the rate of a class that only borrows
+FRAME_BYTES = 1514
+TURN_BYTES = 4 * FRAME_BYTES  # HTB sends at least a frame in a turn, so a download's can be a quarter of this.
+BURST_S = 0.008
+CALL_BURST_S = 0.1  # for a key frame
+QUEUE_S, LEAST_QUEUE_PACKETS, MOST_QUEUE_PACKETS = 0.05, 48, 1536  # An offloaded packet can make 45 frames.
+FLOWS = 64
+RATE_STEP, TURN_STEP, LIMIT_STEP = 1.2, 1.1, 1.005  # Rounding to these spares most classes a change at most steps.
+
+
+class Terms(NamedTuple):
+    """All that a household's classes follow from."""
+
+    number: int
+    group: int
+    ceiling_kbps: float
+    weight: float
+    turn_share: float = 1  # of its bulk traffic
+    calls_kbps: float = LEAST_KBPS
+    queue_packets: int = LEAST_QUEUE_PACKETS
+
+
+def wanted_classes(groups: Iterable[Group], shares: Iterable[Share]) -> dict[int, HtbClass]:
+    parts = *map(group_classes, groups), *(household_classes(terms_of(share)) for share in shares)
+    return {number: wanted for part in parts for number, wanted in part.items()}
+
+
+def group_classes(group: Group) -> dict[int, HtbClass]:
+    """A ceiling under what streams send would run up a debt, which HTB would collect from households for a minute."""
+    kbps = max(group.capacity.limit_kbps, (1 + LEAST_LEFT) * group.all_streams_kbps)
+    parent = link_class(group.parent.number) if group.parent else TOP
+    return _group_classes(group.number, parent, _stepped(min(kbps, UNLIMITED_KBPS), LIMIT_STEP))
+
+
+def terms_of(share: Share) -> Terms:
+    """Those of an idle household depend on nothing that changes."""
+    group = share.group
+    idle = Terms(share.number, group.number, share.ceiling_kbps, share.weight)
+    if not share.is_busy:
+        return idle
+    turn_share, calls_kbps = 1.0, LEAST_KBPS
+    equal_kbps = min(share.weight * group.equal_kbps, share.ceiling_kbps, UNLIMITED_KBPS)
+    if share.is_download and group.film_kbps < math.inf:
+        turn_share = group.download_kbps / group.film_kbps
+    if share.calls_kbps >= BUSY_KBPS:  # They have a turn of their own, so the household's other turn is shorter.
+        turn_share *= 1 - min(share.calls_kbps / max(equal_kbps, share.use_kbps), 1)
+        calls_kbps = _stepped(equal_kbps, RATE_STEP)
+    packets = _stepped(max(share.use_kbps * 125 * QUEUE_S / FRAME_BYTES / LEAST_QUEUE_PACKETS, 0.5), 2)
+    queue_packets = min(round(2 * packets * LEAST_QUEUE_PACKETS), MOST_QUEUE_PACKETS)
+    return Terms(*idle[:4], _stepped(max(turn_share, 0.01), TURN_STEP), calls_kbps, queue_packets)
+
+
+def household_classes(terms: Terms) -> dict[int, HtbClass]:
+    whole, bulk, calls = (household_class(terms.number, part) for part in Part)
+    turn_bytes, queue = terms.weight * TURN_BYTES, FairQueue(FLOWS, MOST_QUEUE_PACKETS, Fifo(terms.queue_packets))
+    return {
+        whole: _class(link_class(terms.group), LEAST_KBPS, min(terms.ceiling_kbps, UNLIMITED_KBPS)),
+        bulk: _class(whole, LEAST_KBPS, UNLIMITED_KBPS, terms.turn_share * turn_bytes, queue),
+        calls: _class(whole, terms.calls_kbps, UNLIMITED_KBPS, turn_bytes, queue, CALL_BURST_S),
+    }
+
+
+@lru_cache(4096)
+def _group_classes(number: int, parent: int, kbps: float) -> dict[int, HtbClass]:
+    """Only a class at the top lends, so that all the households under it take turns in one round."""
+    streams = _class(link_class(number), UNLIMITED_KBPS, UNLIMITED_KBPS, leaf=Fifo(MOST_QUEUE_PACKETS))
+    own = _class(parent, kbps if parent == TOP else LEAST_KBPS, kbps)
+    return {link_class(number): own, streams_class(number): streams}
+
+
+def _class(
+    parent: int,
+    kbps: float,
+    most_kbps: float,
+    turn_bytes: float = 0,
+    leaf: Leaf | None = None,
+    burst_s: float = BURST_S,
+) -> HtbClass:
+    burst = round(kbps * 125 * burst_s) + FRAME_BYTES if kbps > LEAST_KBPS else 1
+    ceiling_burst = round(most_kbps * 125 * BURST_S) + FRAME_BYTES
+    return HtbClass(parent, kbps, most_kbps, burst, ceiling_burst, 0, max(round(turn_bytes), FRAME_BYTES), leaf)
+
+
+def _stepped(value: float, step: float) -> float:
+    """The highest power of `step` that is not above it."""
+    return step ** math.floor(math.log(value, step) + 1e-9)

@@ -1,0 +1,338 @@
+"""The eBPF programs that pick out households' packets on a mesh interface, count them, and choose their classes.
+
+They run in tc, so no firewall rule, mark or flush changes what they do. They read only addresses, ports and sizes.
+They pick out nothing once the gate's lease has run out, so a gate that has died or hangs slows nobody.
+
+The class travels to the gate's queue in the packet's `tc_index`, which leaves its priority and its mark as they were.
+"""
+
+import socket
+import sys
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from ipaddress import IPv6Address, ip_network
+from typing import NamedTuple
+
+from airfare.gate.numbers import HOUSEHOLDS, LINKS, MAJOR, Direction, Part, household_class, streams_class
+from airfare.model.marks import DEMOTED_MARKS, MARKS
+from airfare.radio.linux import ebpf
+from airfare.radio.linux.datapath import htb
+from airfare.radio.linux.ebpf import (
+    EXIT,
+    Helper,
+    Program,
+    Register,
+    add_atomically,
+    call,
+    compute,
+    jump,
+    jump_if,
+    load,
+    look_up,
+    store,
+)
+from airfare.radio.linux.kernel import Address
+from airfare.radio.linux.shaping import classes as relays
+
+LEASE_S = 3.0
+SMALL_BYTES = 128  # An acknowledgement or a probe is no longer than this, and a request for a page or a segment is.
+QUIC_PORT = 443
+MAX_PREFIXES = 100_000
+STRANGER = 0  # the number of a household that has no classes yet
+STRANGERS = 256  # that can be noted between two readings. Any others are noted at a later packet
+
+R0, R1, R2, R3, R4, R5, PACKET, HOUSEHOLD, CLASS, RECORD, STACK = Register
+_LENGTH, _PROTOCOL, _HAS_VLAN_TAG, _PRIORITY, _ARRIVED_BY, _TC_INDEX = 0, 16, 20, 32, 36, 44  # in `struct __sk_buff`
+_INDEX, _PORTS, _TRANSPORT, _MARK, _HEADER, _KEY = -4, -8, -12, -16, -64, -88  # on the stack
+_ADDRESS = _KEY + 4
+_MAPPED = bytes(10) + b"\xff\xff"  # before an IPv4 address
+_EXPIRES_NS, _TRUSTS_MARKS = range(2)  # the words of the settings
+
+
+class HouseholdBytes(NamedTuple):
+    """Running totals. The first two count what is offered to a household's classes, and the third what it gets."""
+
+    bulk: int = 0
+    calls: int = 0
+    crossed: int = 0  # the mesh interface, so after the gate's queue on the way down, and before it on the way up
+
+
+class LinkBytes(NamedTuple):
+    """Running totals of what has crossed the mesh interface, for the households that are directly on one link."""
+
+    bulk: int = 0
+    calls: int = 0
+    streams: int = 0
+
+
+_WORDS = 8  # in a household's or a link's record: three totals for each direction, and then a household's link
+_LINK = 6
+
+
+class Classifier:
+    """Raises OSError if the kernel has no eBPF, or does not allow it."""
+
+    def __init__(self) -> None:
+        self._prefixes = ebpf.PrefixTrie(MAX_PREFIXES)
+        self._households = ebpf.SharedArray(HOUSEHOLDS.stop, _WORDS)
+        self._links = ebpf.SharedArray(LINKS.stop, _WORDS)
+        self._strangers = ebpf.SharedArray(STRANGERS, 2)
+        self._settings = ebpf.SharedArray(1, 2)
+
+    def close(self) -> None:
+        for each in self._prefixes, self._households, self._links, self._strangers, self._settings:
+            each.close()
+
+    def renew_lease(self) -> None:
+        self._settings.words[_EXPIRES_NS] = round((time.monotonic() + LEASE_S) * 1e9)
+
+    def trust_marks(self, trusts: bool) -> None:
+        """A stream can come from the mesh only if there is another relay. Until then a mark is a household's own."""
+        self._settings.words[_TRUSTS_MARKS] = trusts
+
+    def put(self, prefix: str, household: int) -> None:
+        self._prefixes.put(*_key(prefix), household)
+
+    def remove(self, prefix: str) -> None:
+        with suppress(FileNotFoundError):
+            self._prefixes.remove(*_key(prefix))
+
+    def move(self, household: int, link: int) -> None:
+        self._households.words[_WORDS * household + _LINK] = link
+
+    def household_words(self, household: int) -> list[int]:
+        """The fields of `HouseholdBytes` for each direction. A plain list is quick to compare with the last."""
+        return self._households.words[_WORDS * household : _WORDS * household + _LINK].tolist()
+
+    def link_bytes(self, link: int, direction: Direction) -> LinkBytes:
+        first = _WORDS * link + 3 * direction
+        return LinkBytes(*self._links.words[first : first + 3])
+
+    def take_strangers(self) -> Iterator[Address]:
+        """Addresses in the prefixes that have the number `STRANGER`, which have lately sent or been sent something."""
+        words = self._strangers.words[: 2 * STRANGERS]
+        if (noted := words.tobytes()).strip(b"\0"):
+            words[:] = memoryview(bytes(len(noted))).cast("Q")
+            for packed in {noted[at : at + 16] for at in range(0, len(noted), 16)} - {bytes(16)}:
+                yield IPv6Address(packed).ipv4_mapped or IPv6Address(packed)
+
+    def picking_program(self, direction: Direction, queue_device: int) -> Program:
+        """It matches the packets that are to pass through the device with that index.
+
+        On the way down they meet it again as they leave that device, and Linux then skips the filter's action.
+        """
+        is_down = direction is Direction.DOWN
+        counting = self._count_crossing(direction)
+        return [
+            compute(PACKET, "=", R1),
+            *_read_headers(direction),
+            *_pass_probes(direction),
+            *look_up(self._prefixes.fd, _KEY, "pass"),
+            load(HOUSEHOLD, 4, R0, 0),
+            jump_if(HOUSEHOLD, "==", STRANGER, "stranger"),
+            store(4, STACK, _INDEX, HOUSEHOLD),
+            *look_up(self._households.fd, _INDEX, "pass"),
+            compute(RECORD, "=", R0),
+            *self._choose_class(direction),
+            *([load(R1, 4, PACKET, _ARRIVED_BY), jump_if(R1, "==", queue_device, "crossing")] if is_down else []),
+            *self._check_lease(),
+            *_count_offer(direction),
+            *([jump("match")] if is_down else []),
+            "crossing",
+            *counting,
+            "match",
+            compute(R0, "=", -1),
+            EXIT,
+            "stranger",
+            *self._note_stranger(),
+            "pass",
+            compute(R0, "=", 0),
+            EXIT,
+        ]
+
+    def _choose_class(self, direction: Direction) -> Program:
+        """Leaves a `Part` in `CLASS`, where `WHOLE` stands for a stream of the API."""
+        quic = socket.htons(QUIC_PORT)
+        return [
+            compute(CLASS, "=", Part.WHOLE.value),
+            *(_if_granted_here("chosen") if direction is Direction.DOWN else self._if_marked("chosen")),
+            "ungranted",
+            compute(CLASS, "=", Part.CALLS.value),
+            load(R1, 4, PACKET, _LENGTH),
+            jump_if(R1, "<=", SMALL_BYTES, "chosen"),
+            load(R1, 4, STACK, _TRANSPORT),
+            jump_if(R1, "==", socket.IPPROTO_TCP, "bulk"),
+            jump_if(R1, "!=", socket.IPPROTO_UDP, "chosen"),
+            load(R1, 2, STACK, _PORTS),
+            jump_if(R1, "==", quic, "bulk"),
+            load(R1, 2, STACK, _PORTS + 2),
+            jump_if(R1, "!=", quic, "chosen"),
+            "bulk",
+            compute(CLASS, "=", Part.BULK.value),
+            "chosen",
+        ]
+
+    def _if_marked(self, label: str) -> Program:
+        return [
+            store(4, STACK, _INDEX, 0),
+            *look_up(self._settings.fd, _INDEX, "pass"),
+            load(R1, 8, R0, 8 * _TRUSTS_MARKS),
+            jump_if(R1, "==", 0, "ungranted"),
+            load(R1, 4, STACK, _MARK),
+            *(jump_if(R1, "==", mark, label) for mark in (*MARKS, *DEMOTED_MARKS.values())),
+        ]
+
+    def _check_lease(self) -> Program:
+        return [
+            store(4, STACK, _INDEX, 0),
+            *look_up(self._settings.fd, _INDEX, "pass"),
+            load(R1, 8, R0, 8 * _EXPIRES_NS),
+            store(8, STACK, _HEADER, R1),
+            call(Helper.MONOTONIC_NS),
+            load(R1, 8, STACK, _HEADER),
+            jump_if(R0, ">", R1, "pass"),
+        ]
+
+    def _count_crossing(self, direction: Direction) -> Program:
+        first = 8 * 3 * direction
+        return [
+            load(R1, 8, RECORD, 8 * _LINK),
+            store(4, STACK, _INDEX, R1),
+            *look_up(self._links.fd, _INDEX, "match"),
+            load(R1, 4, PACKET, _LENGTH),
+            jump_if(CLASS, "==", Part.WHOLE.value, "stream crosses"),
+            add_atomically(RECORD, first + 16, R1),
+            jump_if(CLASS, "==", Part.CALLS.value, "call crosses"),
+            add_atomically(R0, first, R1),
+            jump("match"),
+            "call crosses",
+            add_atomically(R0, first + 8, R1),
+            jump("match"),
+            "stream crosses",
+            add_atomically(R0, first + 16, R1),
+        ]
+
+    def _note_stranger(self) -> Program:
+        """A scan of a pool sends small packets, and must not use up the households' numbers."""
+        words = [_ADDRESS + 4 * place for place in range(4)]
+        return [
+            load(R1, 4, PACKET, _LENGTH),
+            jump_if(R1, "<=", SMALL_BYTES, "pass"),
+            compute(R2, "=", 0),
+            *(each for at in range(16) for each in (load(R1, 1, STACK, _ADDRESS + at), compute(R2, "^", R1))),
+            store(4, STACK, _INDEX, R2),
+            *look_up(self._strangers.fd, _INDEX, "pass"),
+            *(each for at in words for each in (load(R1, 4, STACK, at), store(4, R0, at - _ADDRESS, R1))),
+        ]
+
+
+def sorting_program() -> Program:
+    """For the gate's HTB. It returns the class that the picking program has chosen."""
+    return [load(R0, 4, R1, _TC_INDEX), compute(R0, "|", MAJOR << 16), EXIT]
+
+
+def _read_headers(direction: Direction) -> Program:
+    """Puts the household's end of the packet in the key, with its transport protocol, ports and DSCP beside it."""
+    to_v4, to_v6 = (16, 24) if direction is Direction.DOWN else (12, 8)
+
+    def read(size: int) -> Program:
+        place = compute(R3, "=", STACK), compute(R3, "+", _HEADER)
+        arguments = compute(R1, "=", PACKET), compute(R2, "=", 0), *place, compute(R4, "=", size), compute(R5, "=", 1)
+        return [*arguments, call(Helper.LOAD_BYTES), jump_if(R0, "!=", 0, "pass")]
+
+    def copy(size: int, offset: int, to: int) -> Program:
+        return [load(R1, size, STACK, _HEADER + offset), store(4, STACK, to, R1)]
+
+    return [
+        load(R1, 4, PACKET, _HAS_VLAN_TAG),  # A VLAN's packets are picked out on the VLAN's own interface.
+        jump_if(R1, "!=", 0, "pass"),
+        *(store(8, STACK, at, 0) for at in range(_KEY, 0, 8)),  # The verifier wants all of it written first.
+        store(4, STACK, _KEY, 128),
+        load(R1, 4, PACKET, _PROTOCOL),
+        jump_if(R1, "==", socket.htons(0x86DD), "ipv6"),
+        jump_if(R1, "!=", socket.htons(0x0800), "pass"),
+        *read(24),
+        *(store(4, STACK, _ADDRESS + at, _word(_MAPPED[at : at + 4])) for at in (0, 4, 8)),
+        *copy(4, to_v4, _ADDRESS + 12),
+        *copy(1, 9, _TRANSPORT),
+        *copy(4, 20, _PORTS),
+        load(R2, 1, STACK, _HEADER + 1),
+        compute(R2, ">>", 2),
+        jump("read"),
+        "ipv6",
+        *read(44),
+        *(each for at in (0, 4, 8, 12) for each in copy(4, to_v6 + at, _ADDRESS + at)),
+        *copy(1, 6, _TRANSPORT),
+        *copy(4, 40, _PORTS),
+        load(R2, 1, STACK, _HEADER),
+        compute(R2, "<<", 8),
+        load(R1, 1, STACK, _HEADER + 1),
+        compute(R2, "|", R1),
+        compute(R2, ">>", 6),
+        compute(R2, "&", 63),
+        "read",
+        store(4, STACK, _MARK, R2),
+    ]
+
+
+def _pass_probes(direction: Direction) -> Program:
+    """A probe must wait only in the radios. On the way down, only this machine's own can pass for one."""
+    is_ours = [load(R1, 4, PACKET, _ARRIVED_BY), jump_if(R1, "!=", 0, "no probe")]
+    return [
+        *(is_ours if direction is Direction.DOWN else []),
+        load(R1, 4, PACKET, _LENGTH),
+        jump_if(R1, ">", SMALL_BYTES, "no probe"),
+        load(R1, 4, STACK, _TRANSPORT),
+        jump_if(R1, "==", socket.IPPROTO_ICMP, "pass"),
+        jump_if(R1, "==", socket.IPPROTO_ICMPV6, "pass"),
+        "no probe",
+    ]
+
+
+def _if_granted_here(label: str) -> Program:
+    """The relay has given each of its own packets and of its streams' a class in its queue, by their priority."""
+    ours = htb.MAJOR << 16
+    single = relays.CONTROL, relays.BASE, relays.GRANTED, relays.DROP, relays.RESOLUTION
+    return [
+        load(R1, 4, PACKET, _PRIORITY),
+        *(jump_if(R1, "==", ours | number, label) for number in single),
+        jump_if(R1, "<", ours | relays.FILMS.start, "ungranted"),
+        jump_if(R1, "<", ours | relays.STREAMS.stop, label),
+    ]
+
+
+def _count_offer(direction: Direction) -> Program:
+    """It also writes the number of the class into the packet."""
+    first = 8 * 3 * direction
+    return [
+        load(R1, 4, PACKET, _LENGTH),
+        jump_if(CLASS, "==", Part.WHOLE.value, "stream offered"),
+        jump_if(CLASS, "==", Part.CALLS.value, "call offered"),
+        add_atomically(RECORD, first, R1),
+        jump("household offered"),
+        "call offered",
+        add_atomically(RECORD, first + 8, R1),
+        "household offered",
+        compute(R2, "=", HOUSEHOLD),
+        compute(R2, "*", len(Part)),
+        compute(R2, "+", household_class(0, Part.WHOLE)),
+        compute(R2, "+", CLASS),
+        jump("offered"),
+        "stream offered",
+        load(R2, 8, RECORD, 8 * _LINK),
+        compute(R2, "*", streams_class(1) - streams_class(0)),
+        compute(R2, "+", streams_class(0)),
+        "offered",
+        store(4, PACKET, _TC_INDEX, R2),
+    ]
+
+
+def _word(four_bytes: bytes) -> int:
+    return int.from_bytes(four_bytes, sys.byteorder, signed=True)
+
+
+def _key(prefix: str) -> tuple[bytes, int]:
+    network = ip_network(prefix)
+    before = _MAPPED if network.version == 4 else b""
+    return before + network.network_address.packed, 8 * len(before) + network.prefixlen

@@ -1,0 +1,162 @@
+"""Chooses whom to probe behind a link, and works out each direction's delay. Nothing here does any I/O.
+
+A link's delay is the least that the probes of one round have met. Each round asks the witness that had the least delay
+before, and one other in turn. So a queue counts only if all are behind it, and one home's poor Wi-Fi slows nobody else.
+"""
+
+import math
+from collections import deque
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from airfare.gate.capacity import CLEAR_S
+from airfare.radio.linux.kernel import Address
+
+DAY_S = 86_400  # An ICMP timestamp counts the milliseconds since midnight.
+TRIES = 4  # with no answer, after which a witness is asked in another way
+MUTE_S = 30.0  # for which one that answers neither way is left alone
+LOST_S = 3.0
+STRAGGLER_S = 0.05  # for which a round waits for its other answer, beyond twice the time of its first
+BASELINE_S = 300.0  # The quickest round trip of the last one or two such spans is taken to have met no queue.
+
+
+class Delays(NamedTuple):
+    """Above the baseline. If the witness gives no timestamps, `down_s` is None."""
+
+    round_trip_s: float
+    down_s: float | None
+
+    def beyond(self, nearer: "Delays") -> "Delays":
+        """What is left after the delays to a nearer router."""
+        if self.down_s is None or nearer.down_s is None:
+            return Delays(max(self.round_trip_s - nearer.round_trip_s, 0), None if nearer.is_queued else self.down_s)
+        down_s = max(self.down_s - nearer.down_s, 0)
+        return Delays(down_s + max(self.up_s - nearer.up_s, 0), down_s)
+
+    @property
+    def up_s(self) -> float:
+        return self.round_trip_s - (self.down_s or 0)
+
+    @property
+    def is_queued(self) -> bool:
+        return self.round_trip_s > CLEAR_S
+
+
+@dataclass(eq=False, slots=True)
+class Witness:
+    """A router or a household that may answer probes."""
+
+    address: Address
+    asks_time: bool = True
+    mute_until: float = -math.inf
+    _unanswered: int = 0
+    _heard_at: float = -math.inf
+    _quickest_s: tuple[float, float] = math.inf, math.inf
+    _span_ends_at: float = -math.inf
+    _offset_s: float | None = None  # its clock less ours, plus the way there with no queue
+
+    def __post_init__(self) -> None:
+        self.asks_time = self.address.version == 4  # IPv6 has no timestamps.
+
+    def ask(self, now: float) -> None:
+        """One that has just answered is not given up for a silence of the radio."""
+        self._unanswered += 1
+        if self._unanswered > TRIES and now > self._heard_at + 2 * LOST_S:
+            self.mute_until = now if self.asks_time else now + MUTE_S
+            self.asks_time, self._unanswered = self.address.version == 4 and not self.asks_time, 1
+
+    def hear(self, sent_at: float, arrived_at: float, its_time_s: float | None) -> Delays:
+        """Neither way's delay can exceed the round trip's. That keeps the offset right if its clock drifts or steps."""
+        self._unanswered, self._heard_at, self.mute_until = 0, arrived_at, -math.inf
+        self.asks_time |= its_time_s is not None
+        trip_s = arrived_at - sent_at
+        if arrived_at >= self._span_ends_at:
+            self._quickest_s, self._span_ends_at = (self._quickest_s[1], trip_s), arrived_at + BASELINE_S
+        self._quickest_s = self._quickest_s[0], min(self._quickest_s[1], trip_s)
+        delay_s = trip_s - min(self._quickest_s)
+        if its_time_s is None:
+            return Delays(delay_s, None)
+        way_s = its_time_s - sent_at
+        down_s = 0.0 if self._offset_s is None else (way_s - self._offset_s + DAY_S / 2) % DAY_S - DAY_S / 2
+        down_s = min(max(down_s, 0), delay_s)
+        self._offset_s = way_s - down_s
+        return Delays(delay_s, down_s)
+
+    def forget_baseline(self) -> None:
+        self._quickest_s, self._offset_s = (math.inf, math.inf), None
+
+
+class Totals(NamedTuple):
+    """What has crossed a link in one direction."""
+
+    at: float
+    kbit: float
+    elastic_kbit: float
+
+
+@dataclass(eq=False, slots=True)
+class Round:
+    sent: Totals  # downward, when its probes left
+    asked: int
+    answers: list[tuple[Delays, Witness]] = field(default_factory=list)
+    arrived: Totals | None = None  # upward, when its first answer was read
+
+    @property
+    def delays(self) -> Delays:
+        """The least of each direction."""
+        timed = [each for each, _ in self.answers if each.down_s is not None]
+        least_s = min(each.round_trip_s for each, _ in self.answers)
+        if not timed:
+            return Delays(least_s, None)
+        down_s = min(least_s, *(each.down_s or 0 for each in timed))
+        return Delays(down_s + min(least_s - down_s, *(each.up_s for each in timed)), down_s)
+
+
+class Panel:
+    """One link's witnesses, and the rounds that they have yet to answer."""
+
+    def __init__(self) -> None:
+        self.witnesses: Sequence[Witness] = ()
+        self.asked_at = self.heard_at = -math.inf
+        self._quickest: Witness | None = None
+        self._turn = 0
+        self._rounds: deque[Round] = deque()
+
+    def begin(self, sent: Totals) -> tuple[Round, list[Witness]]:
+        chosen = [self._quickest] if self._quickest and self._quickest.mute_until <= sent.at else []
+        for _ in self.witnesses:
+            if len(chosen) == 2:
+                break
+            self._turn = (self._turn + 1) % len(self.witnesses)
+            if (witness := self.witnesses[self._turn]).mute_until <= sent.at and witness not in chosen:
+                chosen.append(witness)
+        for witness in chosen:
+            witness.ask(sent.at)
+        self.asked_at = sent.at
+        self._rounds.append(begun := Round(sent, len(chosen)))
+        return begun, chosen
+
+    def seat(self, witnesses: Sequence[Witness]) -> None:
+        self.witnesses = witnesses
+        if self._quickest not in witnesses:
+            self._quickest = None
+
+    def finished(self, now: float) -> Iterator[Round]:
+        """Yields, in order, the rounds that have been answered. One queued answer of two shows nothing."""
+        while self._rounds:
+            first = self._rounds[0]
+            if not self._is_over(now, first):
+                return
+            self._rounds.popleft()
+            if first.answers:
+                self.heard_at, self._quickest = now, min(first.answers, key=lambda each: each[0].round_trip_s)[1]
+                if len(first.answers) == first.asked or not first.delays.is_queued:
+                    yield first
+
+    def _is_over(self, now: float, first: Round) -> bool:
+        if len(first.answers) == first.asked or now > first.sent.at + LOST_S:
+            return True
+        if first.arrived:
+            return not first.delays.is_queued or now > 2 * first.arrived.at - first.sent.at + STRAGGLER_S
+        return any(each.answers for each in self._rounds)

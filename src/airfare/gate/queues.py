@@ -1,0 +1,118 @@
+"""Keeps one direction's queue in the kernel: an IFB device with the classes, and a filter on each mesh interface.
+
+The device's root is a TBF that limits no rate, and only splits offloaded packets. HTB sends a whole packet in each
+turn, so without that a sender of larger packets would get a larger share.
+"""
+
+import logging
+import os
+import socket
+from collections.abc import Sequence
+from contextlib import suppress
+
+from airfare.gate.classifier import Classifier, sorting_program
+from airfare.gate.numbers import MAJOR, Direction
+from airfare.radio.linux import ebpf
+from airfare.radio.linux.datapath import htb
+from airfare.radio.linux.datapath.channel import Channel
+from airfare.radio.linux.datapath.detour import Detour, add_ifb, index_of, is_up, remove_device
+from airfare.radio.linux.datapath.htb import FairQueue, HtbClass, Requests
+from airfare.radio.linux.datapath.queue import TRIAL_CLASS
+from airfare.radio.linux.datapath.tracked import Tracked
+from airfare.radio.linux.datapath.tree import HeldTree
+from airfare.radio.linux.kernel import Device
+from airfare.radio.linux.netlink import Request
+
+log = logging.getLogger(__name__)
+
+FRAMING_BYTES = 128  # more than any link adds to a packet
+
+
+class Queue:
+    def __init__(self, direction: Direction, classes: Tracked[int, HtbClass], classifier: Classifier) -> None:
+        self.device = f"afh_{direction.name.lower()}"
+        self._direction, self._classes, self._classifier = direction, classes, classifier
+        self._channel, self._requests = Channel(socket.NETLINK_ROUTE), Requests(index_of(self.device), MAJOR)
+        self._held: HeldTree | None = None
+        self._built_for: list[tuple[int, int]] = []  # the interfaces' indexes and MTUs
+
+    async def write(self) -> None:
+        """If the kernel refuses a change, the next `mend` builds it all again."""
+        if (held := self._held) and (changed := self._classes.take_changed()):
+            try:
+                await self._send([request for _, request in held.change(self._classes, changed)])
+            except OSError as error:
+                log.warning("the classes on %s could not be changed: %s", self.device, error)
+                self._held = None
+
+    async def mend(self, interfaces: Sequence[Device]) -> None:
+        """Builds whatever is missing. Raises OSError, and then no packet passes through the queue."""
+        for each in interfaces:  # Linux sends a packet through only one IFB device on its way out.
+            if await is_up(self._channel, Detour(each.name, self._channel).device):
+                await self.remove(interfaces)
+                raise OSError(
+                    f"{each.name} has a queue of its own, such as CAKE, and a gate cannot yet work before one"
+                )
+        if self._held and self._built_for == [(each.index, each.mtu) for each in interfaces]:
+            questions = [Requests(each.index).get_diversion(is_inward=self._is_inward) for each in interfaces]
+            questions += [self._requests.get_class(number) for number in list(self._classes)[:1]]
+            await self.write()
+            answers = await self._channel.change(lambda netlink: netlink.each(questions))
+            if all(isinstance(each, bytes) for each in answers) and await is_up(self._channel, self.device):
+                return
+            log.warning("the queue on %s was disturbed, and is being built again", self.device)
+        await self.remove(interfaces)
+        try:
+            await self._build(interfaces)
+        except OSError:
+            await self.remove(interfaces)
+            raise
+
+    async def remove(self, interfaces: Sequence[Device]) -> None:
+        """In this order, or packets would be sent to a device that is gone. It removes an earlier run's queue too."""
+        self._held = None
+        with suppress(OSError):
+            await self._send([Requests(each.index).delete_diversion(is_inward=self._is_inward) for each in interfaces])
+        await remove_device(self._channel, self.device)
+
+    @property
+    def _is_inward(self) -> bool:
+        return self._direction is Direction.UP
+
+    async def _build(self, interfaces: Sequence[Device]) -> None:
+        ours = self._requests
+        await add_ifb(self._channel, self.device)
+        sorting = ebpf.load_classifier(sorting_program())
+        try:
+            frame_bytes = max((each.mtu for each in interfaces), default=1500) + FRAMING_BYTES
+            await self._send([*ours.add_root_that_splits(frame_bytes), ours.classify_by_ebpf(sorting)])
+        finally:
+            os.close(sorting)
+        held = HeldTree(ours, has_fq_codel=await self._has_fq_codel())
+        self._classes.take_changed()
+        await self._send([request for _, request in held.change(self._classes, list(self._classes))])
+        picking = ebpf.load_classifier(self._classifier.picking_program(self._direction, ours.index))
+        try:
+            for theirs in (Requests(each.index) for each in interfaces):
+                with suppress(FileExistsError):
+                    await self._send([theirs.add_hooks()])
+                await self._send([theirs.divert(picking, ours.index, is_inward=self._is_inward)])
+        finally:
+            os.close(picking)
+        self._held, self._built_for = held, [(each.index, each.mtu) for each in interfaces]
+
+    async def _has_fq_codel(self) -> bool:
+        await self._send([self._requests.set_class(TRIAL_CLASS, HtbClass(htb.TOP, 1, 1, 1, 1, 0, 1514))])
+        try:
+            await self._send([self._requests.set_leaf(TRIAL_CLASS, FairQueue(1, 1))])
+        except OSError:
+            return False
+        finally:
+            await self._send([self._requests.delete_class(TRIAL_CLASS)])
+        return True
+
+    async def _send(self, requests: Sequence[Request]) -> None:
+        """Raises the first refusal, once all have been tried."""
+        for answer in await self._channel.change(lambda netlink: netlink.each(requests)) if requests else ():
+            if isinstance(answer, OSError):
+                raise answer

@@ -1,0 +1,39 @@
+"""What the gate tells its relay."""
+
+import math
+
+from airfare.gate.tree import Link, Tree
+from airfare.model.gate import GateLink, GateReport, LinkLoad
+from airfare.radio.linux.shaping.pace import PACE_HEADERS
+
+FADE = 0.9  # of the limit that was last reported
+
+
+def report_of(tree: Tree, trouble: str) -> GateReport:
+    return GateReport(len(tree.busy), links=tuple(map(_link, tree.links)), trouble=trouble)
+
+
+def is_urgent(old: GateReport, new: GateReport) -> bool:
+    before = old.limits_kbps()
+    return any(
+        name not in before or (kbps or math.inf) < FADE * (before[name] or math.inf)
+        for name, kbps in new.limits_kbps().items()
+    )
+
+
+def _link(link: Link) -> GateLink:
+    down, up = (
+        LinkLoad(
+            _payload_kbps(group.capacity.kbps),
+            group.capacity.kbps < group.capacity.stated_kbps,
+            round((group.load.kbps + group.all_streams_kbps) / PACE_HEADERS),
+            float(f"{group.price:.3g}"),
+            round(group.weights),
+        )
+        for group in link.groups
+    )
+    return GateLink(link.hop.name, link.parent.hop.name if link.parent else None, down, up)
+
+
+def _payload_kbps(frames_kbps: float) -> int | None:
+    return round(frames_kbps / PACE_HEADERS) if frames_kbps < math.inf else None

@@ -1,0 +1,130 @@
+"""Groups that nest, and the households' shares of them, in one direction. Nothing here does any I/O.
+
+The kernel deals a full group's capacity out in turns, so nothing that one household leaves is lost to the others.
+Each household has a turn in proportion to its weight. Prices only shorten a download's turn. So a household that wants
+less than an equal share gets it, since it can count as a download only once it has shown that it takes more.
+"""
+
+import math
+from collections import deque
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+
+from airfare.gate.capacity import Capacity
+from airfare.gate.prices import Curves, Load
+
+FEEDBACK_S = 1.5  # until a new price shows in the measured load
+USE_S = 2.0  # over which a household's use is averaged
+BUSY_KBPS = 20
+STEADY_S = 8.0  # of drawing with no rest and no request, after which a household counts as a download
+PLAYERS_STEADY_S = 30.0  # for one that has been asking again and again. A fade can draw one segment out that long
+ASKING_S = 20.0  # over which requests are counted
+HEADROOM = 3  # A download that something else holds back is taken to want this many times its use.
+LEAST_LEFT = 0.03  # of a capacity, even if streams take it all, so that connections stay open
+SETTLED_STEPS = 4  # Calls keep their rates for so many steps after a cut, which may yet be undone.
+
+
+@dataclass(eq=False, slots=True)
+class Group:
+    """Links that share a capacity."""
+
+    number: int
+    parent: "Group | None"
+    capacity: Capacity
+    cost: float = 1  # what one kbps here takes of the parent's capacity. It is more for a slower station
+    streams_kbps: float = 0  # of the API, to the households that are directly in it
+    price: float = 0
+    # The rest follows from those, and from the shares. Rates are for a household whose weight is 1.
+    path_price: float = 0
+    film_kbps: float = math.inf
+    download_kbps: float = math.inf
+    equal_kbps: float = math.inf
+    load: Load = field(default_factory=Load)
+    all_streams_kbps: float = 0
+    weights: float = 0  # of the busy households
+    _capacities: deque[float] = field(default_factory=lambda: deque(maxlen=SETTLED_STEPS))
+
+    def path(self) -> Iterator["Group"]:
+        yield self
+        if self.parent:
+            yield from self.parent.path()
+
+    def reprice(self, curves: Curves, rounds: float) -> None:
+        """Its parent must have been repriced first."""
+        left_kbps = max(self.capacity.kbps - self.all_streams_kbps, LEAST_LEFT * self.capacity.kbps)
+        self._capacities.append(left_kbps)
+        self.capacity.households = max(self.weights, 1)
+        self.path_price = self.price = curves.next_price(self.price, self.load, left_kbps, rounds)
+        self.equal_kbps = max(self._capacities) / max(self.weights, 1)
+        if parent := self.parent:
+            self.path_price += self.cost * parent.path_price
+            self.equal_kbps = min(self.equal_kbps, parent.equal_kbps / self.cost)
+        self.film_kbps, self.download_kbps = curves.film_kbps(self.path_price), curves.download_kbps(self.path_price)
+
+
+@dataclass(eq=False, slots=True)
+class Share:
+    """One household's."""
+
+    number: int
+    group: Group
+    weight: float = 1
+    ceiling_kbps: float = math.inf
+    use_kbps: float = 0
+    calls_kbps: float = 0  # that it offers
+    _steady_s: float = 0
+    _requests: float = 0  # that have ended a spell of drawing, with less weight for older ones
+    _proven_kbps: float = 0  # the most that it has taken since it last rested or asked for something
+
+    @property
+    def is_busy(self) -> bool:
+        return self.use_kbps >= BUSY_KBPS
+
+    @property
+    def is_download(self) -> bool:
+        is_long = self._steady_s >= (PLAYERS_STEADY_S if self._requests >= 2 else STEADY_S)
+        return is_long and self._proven_kbps > self.weight * self.group.equal_kbps
+
+    @property
+    def kbps(self) -> float:
+        """What it may have at its path's price."""
+        group = self.group
+        return min(self.weight * (group.download_kbps if self.is_download else group.film_kbps), self.ceiling_kbps)
+
+    def note(self, seconds: float, kbps: float, calls_kbps: float, *, is_steady: bool) -> None:
+        """A household is steady while it draws without a rest, and asks for nothing new as a player would."""
+        fresh = min(seconds / USE_S, 1)
+        self.use_kbps += fresh * (kbps - self.use_kbps)
+        self.calls_kbps += min(2 * fresh, 1) * (calls_kbps - self.calls_kbps)
+        if not is_steady:
+            self._requests = self._requests * math.exp(-(self._steady_s + seconds) / ASKING_S) + (self._steady_s > 0)
+        self._steady_s = self._steady_s + seconds if is_steady else 0
+        self._proven_kbps = max(self._proven_kbps, self.use_kbps) if self._steady_s > 2 * USE_S else 0
+
+
+def reprice(groups: list[Group], busy: Iterable[Share], curves: Curves, seconds: float) -> None:
+    """One step of all the prices. Each group comes after its parent in the list."""
+    measure(groups, busy)
+    for group in groups:
+        group.reprice(curves, seconds / FEEDBACK_S)
+
+
+def measure(groups: list[Group], busy: Iterable[Share]) -> None:
+    """A group's load is what its households use within their shares. Beyond those, they only fill what is left."""
+    for group in groups:
+        group.load, group.weights = Load(), 0
+        group.all_streams_kbps = group.streams_kbps
+    for share in busy:
+        load, kbps, wanted_kbps = share.group.load, share.kbps, share.use_kbps * (HEADROOM if share.is_download else 1)
+        load.kbps += min(kbps, wanted_kbps)
+        if kbps <= wanted_kbps and kbps < share.ceiling_kbps:
+            load.held_kbps += kbps
+            load.paid += kbps * share.group.path_price
+        share.group.weights += share.weight
+    for group in reversed(groups):
+        if parent := group.parent:
+            parent.load.kbps += group.cost * group.load.kbps
+            parent.load.held_kbps += group.cost * group.load.held_kbps
+            parent.load.paid += group.load.paid
+            parent.all_streams_kbps += group.cost * group.all_streams_kbps
+            parent.weights += group.weights
