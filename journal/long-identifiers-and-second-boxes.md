@@ -62,13 +62,10 @@ The likely cause is that the first box never takes its name back, so the stray o
 
 ## The usual box keeps its name
 
-This is [a patch](experiments/the-usual-box-keeps-its-name.patch), and is not merged, because it was ready only after the protocol had been frozen for 4.0. Both expected failures pass with it. So did about 2,500 tests of the ledger, the transport and lost disks, and 90 chaos runs. The whole suite has not run.
-After applying it, run `make golden`, and narrow the known issue to what is left.
-
 That attempt could not tell a restart from a second box, so every restart had to wait. A number from the store and the interfaces' MAC addresses tells them apart, and rides on the answers of a handshake. A neighbour saves each name's usual number, along with its next write.
 
 - The usual number is accepted at once, even if another box has the name. That settles a power cut, whichever box boots first.
-- Another number waits. If the usual box answers a later poll, the newcomer is told to stand by, and never to take the name back. The lack of that last word had made the stray box start afresh without end.
+- Another number waits. If the box in use answers a later poll, the newcomer is told to stand by, and never to take the name back. The lack of that last word had made the stray box start afresh without end.
 
 At first the newcomer waited until the failure detector gave up on the usual box. A home that restarted on an empty disk then missed a test's limit of 2 s. With a wait of 0.5 s it was ready after 1.65 s, against 1.0 s before. The wait is 0.6 s, which is a round trip on the slowest promised hop and the gap between two polls.
 That cost falls only on a relay whose store or radio is new, and only if it is back before its neighbours have missed it.

@@ -18,7 +18,6 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 | `give-up-and-ask-again.patch` | `406bb82` | none; see [late-rather-than-wrong.md](../late-rather-than-wrong.md) |
 | `wait-for-the-furthest.patch` | `32b77aa` | none; see [the-hold-protocol.md](../the-hold-protocol.md) |
 | `the-box-in-use-keeps-its-name.patch` | `912cf633` | none; see [long-identifiers-and-second-boxes.md](../long-identifiers-and-second-boxes.md) |
-| `the-usual-box-keeps-its-name.patch` | `cd5a5c21` | none; see [long-identifiers-and-second-boxes.md](../long-identifiers-and-second-boxes.md#the-usual-box-keeps-its-name) |
 | `fewer-datagrams-to-a-starved-relay.patch` | `912cf633` | none; see [slow-home-stalls-its-senders.md](../bugs/slow-home-stalls-its-senders.md) |
 | `a-pulse-from-end-to-end.patch` | `7ed8068` | none; see [faults-in-a-row.md](../faults-in-a-row.md) |
 | `fixed-long-timeouts.patch` | `397edee` | none; see [control-in-bad-air.md](../control-in-bad-air.md) |

@@ -1,6 +1,7 @@
 import pytest
 
-from airfare.daemon.config import ConfigError, load_config, read_keys
+from airfare.daemon.config import ConfigError, load_config, parse_config, read_keys
+from airfare.daemon.main import hardware_id
 
 GOOD = 'name = "a"\nkey_file = "mesh.key"\n[radio]\nkind = "emulated"\nport = 7401\n'
 LINUX = 'name = "a"\nkey_file = "mesh.key"\n[radio]\nkind = "linux"\ninterfaces = [{name = "wlan0"}]\n'
@@ -51,3 +52,11 @@ def test_a_weak_or_garbled_key_is_refused(tmp_path, text):
     (tmp_path / "key").write_text(text)
     with pytest.raises(ConfigError, match="key_file"):
         read_keys(tmp_path / "key")
+
+
+def test_the_hardware_id_comes_from_the_interfaces_that_exist(tmp_path):
+    ids = [
+        hardware_id(parse_config(text, tmp_path))
+        for text in (LINUX.replace("wlan0", "lo"), LINUX.replace("wlan0", "absent0"), GOOD)
+    ]
+    assert ids[0] != ids[1] == ids[2]

@@ -13,12 +13,16 @@ from tests.protocol.meshes import LADDERS, ask, epoch_of, link, mesh, rates, sta
 
 
 class Box(Relay):
-    """The host n takes the name h when it restarts. Its neighbours' radios then find h behind either link."""
+    """The host n takes the name h when it restarts. Its neighbours' radios then find h behind either link.
+
+    Both show the same number, as two copies of a virtual machine would. Neighbours would otherwise keep the first box.
+    """
 
     setup = "lost disk"
 
     def __init__(self, name, trust_disk, **options):
         is_copy = name == "n" and not trust_disk
+        options["disk_id"] *= name not in "hn"
         trust_disk |= is_copy and self.setup == "trusted"
         super().__init__("h" if is_copy else name, trust_disk=trust_disk, abandon_after_s=30, **options)
 

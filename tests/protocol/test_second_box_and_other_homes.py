@@ -16,6 +16,7 @@ class Box(Relay):
     """The host n comes back under the name h, and a datagram for h reaches whichever of the two is in range."""
 
     def __init__(self, name, trust_disk, **options):
+        options["hardware_id"] = ord(name)
         super().__init__("h" if name == "n" and not trust_disk else name, trust_disk=trust_disk, **options)
 
     def survey(self, now, survey):
@@ -30,10 +31,10 @@ class Box(Relay):
         return [replace(each, to=(*each.to, "n")) if "h" in getattr(each, "to", ()) else each for each in outputs]
 
 
-def second_box(beside, *events, more_links=(), seed=1):
+def second_box(beside, *events, more_links=(), seed=1, duration_s=70):
     """The relay h joins a and b, and a has the further neighbour c. The second box is switched on at 20 s."""
     links = "ha", "hb", "ac", *(link(f"n{name}", cost=9) for name in beside), *more_links
-    scenario = mesh(links, Crash(0, "n"), Restart(20, "n", "empty"), *events, duration_s=70, seed=seed)
+    scenario = mesh(links, Crash(0, "n"), Restart(20, "n", "empty"), *events, duration_s=duration_s, seed=seed)
     return Simulation(scenario, make_relay=Box)
 
 
@@ -62,9 +63,22 @@ def test_streams_cross_the_first_box_again_within_10_s_if_the_second_cannot_repl
     assert simulation.grant("early").kbps == simulation.grant("late").kbps == 4000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/long-identifiers-and-second-boxes.md")
-def test_a_stream_through_the_first_box_does_not_stall_when_the_second_is_switched_on():
-    assert states(second_box("a", start(1, "cb")).finish(), "s") == {State.ACTIVE}
+@pytest.mark.parametrize("route", ["cb", "hb"], ids=["through it", "its own, beside an idle neighbour"])
+@pytest.mark.parametrize(("beside", "more_links"), [("a", ()), ("ab", ()), ("a", ("nx",))])
+def test_a_stream_through_the_first_box_does_not_stall_when_the_second_is_switched_on(beside, more_links, route):
+    assert states(second_box(beside, start(1, route), more_links=more_links).finish(), "s") == {State.ACTIVE}
+
+
+def test_a_stream_through_a_box_with_a_new_disk_does_not_stall_when_a_second_is_switched_on():
+    """Neither of the two is the box that the neighbours have saved as the usual one."""
+    simulation = second_box("a", Crash(3, "h"), Restart(4, "h", "empty"), start(8, "cb"))
+    assert states(simulation.finish(), "s") == {State.ACTIVE}
+
+
+def test_a_box_that_has_replaced_another_for_ten_minutes_keeps_the_name_when_that_is_switched_on_again():
+    simulation = second_box("ab", Crash(10, "h"), Restart(650, "h"), duration_s=670)
+    simulation.run_until(670)
+    assert [simulation.relay(box).status().stands_by for box in "hn"] == [True, False]
 
 
 @pytest.mark.slow
@@ -105,7 +119,6 @@ def test_a_second_box_that_cannot_replace_the_first_does_not_keep_its_streams_st
     assert is_carried_from_55_s(*UPSETS[upset], more_links=more_links)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/long-identifiers-and-second-boxes.md")
 def test_streams_resume_after_a_power_cut_whichever_of_two_boxes_with_neighbours_of_their_own_boots_first():
     assert all(is_carried_from_55_s(*power_cut(order), more_links=("nx",)) for order in ("abchn", "abcnh"))
 
@@ -161,3 +174,11 @@ def test_no_stream_reaches_a_box_that_stands_by_in_air_that_its_neighbour_cannot
     assert ask(simulation, "x", Start(Stream("new", "h", LADDERS["flat"], 45))).result is not Result.OK
     assert "squeezed" not in check(simulation.scenario, simulation.finish())
     assert simulation.grant("s").state is State.ACTIVE
+
+
+def test_a_stream_through_the_first_box_does_not_stall_when_a_copy_of_its_whole_disk_is_switched_on():
+    links = "ha", "hb", "ac", link("na", cost=9)
+    simulation = Simulation(mesh(links, start(1, "cb"), Crash(0, "n"), Restart(20, "n")), make_relay=Box)
+    simulation.run_until(15)
+    simulation.restore({"n": simulation.back_up("h")["h"]})
+    assert states(simulation.finish(), "s") == {State.ACTIVE}

@@ -48,7 +48,7 @@ def test_rows_that_nothing_reads_any_more_are_deleted(folder, release, tmp_path)
         for write in (output for output in relay.poll(now / 10) if isinstance(output, Write)):
             saved = {key: value for key, value in (saved | write.changes).items() if value is not None}
             relay.written(now / 10, ok=True)
-    assert {key.partition("/")[0] for key in saved} <= {"copy", "trace", "prices", "seats", "neighbours"}
+    assert {key.partition("/")[0] for key in saved} <= {"copy", "trace", "prices", "seats", "neighbours", "boxes"}
     assert contents(saved) == release["store"]
 
 

@@ -11,6 +11,7 @@ from airfare.protocol.flows.constants import LEASE_S
 from airfare.protocol.flows.pulses import Pulses
 from airfare.protocol.ports import Send
 from airfare.protocol.schema import SCHEMA
+from airfare.protocol.transport.boxes import Boxes
 from airfare.protocol.transport.datagram import Keyring
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.message import Pulse
@@ -26,7 +27,7 @@ class Home:
 
     def __init__(self, onward):
         self.clock = Clock(10)
-        self.peers = Peers("a", 1, self.clock, Keyring([b"key"]), SCHEMA, [])
+        self.peers = Peers("a", 1, self.clock, Keyring([b"key"]), SCHEMA, [], Boxes(0, None, lambda _: None))
         self.peers.listener = None
         self.next_hop, self.pulses = self.peers.peer_named("b"), Pulses(self.peers)
         self.next_hop.verified_at = 0

@@ -6,6 +6,7 @@ from itertools import count
 
 from airfare.protocol.clock import Clock
 from airfare.protocol.schema import SCHEMA
+from airfare.protocol.transport.boxes import Boxes
 from airfare.protocol.transport.datagram import Keyring
 from airfare.protocol.transport.peers import Peers
 
@@ -40,7 +41,15 @@ class Pair:
 
     def start(self, name):
         self.outputs[name] = []
-        self.ends[name] = Peers(name, next(self._serials), self.clock, Keyring([b"key"]), SCHEMA, self.outputs[name])
+        self.ends[name] = Peers(
+            name,
+            next(self._serials),
+            self.clock,
+            Keyring([b"key"]),
+            SCHEMA,
+            self.outputs[name],
+            Boxes(0, None, lambda _: None),
+        )
         self.ends[name].listener = Bare()
         self.peer_of(name).set_channels(CHANNEL)
 

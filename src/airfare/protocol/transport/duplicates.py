@@ -1,6 +1,6 @@
 """Lets only one of two boxes under one name use its links, so that all others see just one relay that has restarted.
 
-A neighbour always takes the later epoch for a name, as it must after a restart, and tells the earlier one so. A box
+A neighbour takes the later epoch for a name, unless `boxes.py` prefers the earlier, and tells the other one so. A box
 that is told *stands by*: it answers polls, but its links count as down at both ends. So it has no streams that the
 neighbour would need to see. It starts afresh, which makes it the later one, in two cases:
 
@@ -51,13 +51,14 @@ class Duplicates:
         twice = [peer for peer, at in self._heard_twice_at.items() if now < at + NOTICE_S]
         return [peer.name for peer in self._peers if peer.alive and (peer.stands_by or peer in twice)]
 
-    def on_former_epoch(self, peer: Peer, epoch: int, polls: list[Poll]) -> None:
-        """Tells a box that another has displaced it here."""
+    def on_former_epoch(self, peer: Peer, epoch: int, polls: list[Poll], is_final: bool) -> None:
+        """Tells a box that another has displaced it here. If that `is_final`, it must not take its name back."""
         if any(poll.stands_by for poll in polls):
             self._heard_twice_at[peer] = self._clock.now
         peer.check_if_quiet()
         peer.handshake.on_possible_restart()
-        peer.post([Displaced(epoch, peer.stands_by or not peer.alive, peer.took_name_back)], Urgency.PROMPT)
+        notice = Displaced(epoch, peer.stands_by or not peer.alive, peer.took_name_back or is_final)
+        peer.post([notice], Urgency.PROMPT)
 
     def on_notice(self, peer: Peer, notice: Displaced) -> None:
         self._notices[peer] = Notice(notice.is_free, self._clock.now + NOTICE_S)
