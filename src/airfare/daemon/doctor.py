@@ -249,7 +249,9 @@ def _shaping(config: Config, status: RelayStatus) -> Iterator[Finding]:
     if not isinstance(config.radio, LinuxSettings) or config.radio.observe_only:
         return
     if not status.shapes:
-        mend = "Restart it if observe_only has changed. Otherwise its log says why: it needs nft and CAP_NET_ADMIN."
+        mend = (
+            "Restart it if observe_only has changed. Otherwise its log says why: it needs nft, CAP_NET_ADMIN, CAP_BPF."
+        )
         mend += " Flow offloading must be off."
         yield Finding(Level.WARN, "relay", "it is not shaping streams to their grants", mend)
 

@@ -44,6 +44,7 @@ STRANGERS = 256  # that can be noted between two readings. Any others are noted 
 
 R0, R1, R2, R3, R4, R5, PACKET, HOUSEHOLD, CLASS, RECORD, STACK = Register
 _LENGTH, _PROTOCOL, _HAS_VLAN_TAG, _PRIORITY, _ARRIVED_BY, _TC_INDEX = 0, 16, 20, 32, 36, 44  # in `struct __sk_buff`
+_SOCKET = 168  # likewise. A packet that is forwarded has none
 _INDEX, _PORTS, _TRANSPORT, _MARK, _HEADER, _KEY = -4, -8, -12, -16, -64, -88  # on the stack
 _ADDRESS = _KEY + 4
 _MAPPED = bytes(10) + b"\xff\xff"  # before an IPv4 address
@@ -278,7 +279,7 @@ def _read_headers(direction: Direction) -> Program:
 
 def _pass_probes(direction: Direction) -> Program:
     """A probe must wait only in the radios. On the way down, only this machine's own can pass for one."""
-    is_ours = [load(R1, 4, PACKET, _ARRIVED_BY), jump_if(R1, "!=", 0, "no probe")]
+    is_ours = [load(R1, 8, PACKET, _SOCKET), jump_if(R1, "==", 0, "no probe")]
     return [
         *(is_ours if direction is Direction.DOWN else []),
         load(R1, 4, PACKET, _LENGTH),

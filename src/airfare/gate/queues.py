@@ -9,15 +9,16 @@ import os
 import socket
 from collections.abc import Sequence
 from contextlib import suppress
+from typing import NamedTuple
 
 from airfare.gate.classifier import Classifier, sorting_program
 from airfare.gate.numbers import MAJOR, Direction
 from airfare.radio.linux import ebpf
 from airfare.radio.linux.datapath import htb
 from airfare.radio.linux.datapath.channel import Channel
-from airfare.radio.linux.datapath.detour import Detour, add_ifb, index_of, is_up, remove_device
-from airfare.radio.linux.datapath.htb import FairQueue, HtbClass, Requests
-from airfare.radio.linux.datapath.queue import TRIAL_CLASS
+from airfare.radio.linux.datapath.detour import add_ifb, entrance_of, index_of, is_up, remove_device
+from airfare.radio.linux.datapath.htb import FairQueue, Hook, HtbClass, Requests
+from airfare.radio.linux.datapath.queue import TRIAL_CLASS, hooks_kind
 from airfare.radio.linux.datapath.tracked import Tracked
 from airfare.radio.linux.datapath.tree import HeldTree
 from airfare.radio.linux.kernel import Device
@@ -26,6 +27,15 @@ from airfare.radio.linux.netlink import Request
 log = logging.getLogger(__name__)
 
 FRAMING_BYTES = 128  # more than any link adds to a packet
+_HOOKS = (Hook.OUTWARD,), (Hook.INWARD, Hook.BEFORE_SQM)  # by direction
+
+
+class _Place(NamedTuple):
+    """Where one mesh interface's packets are picked out."""
+
+    device: int  # the index of the interface, or of the entrance to its relay's detour
+    hook: Hook
+    mtu: int
 
 
 class Queue:
@@ -34,7 +44,7 @@ class Queue:
         self._direction, self._classes, self._classifier = direction, classes, classifier
         self._channel, self._requests = Channel(socket.NETLINK_ROUTE), Requests(index_of(self.device), MAJOR)
         self._held: HeldTree | None = None
-        self._built_for: list[tuple[int, int]] = []  # the interfaces' indexes and MTUs
+        self._places: list[_Place] | None = None  # for which it has been built
 
     async def write(self) -> None:
         """If the kernel refuses a change, the next `mend` builds it all again."""
@@ -47,44 +57,56 @@ class Queue:
 
     async def mend(self, interfaces: Sequence[Device]) -> None:
         """Builds whatever is missing. Raises OSError, and then no packet passes through the queue."""
-        for each in interfaces:  # Linux sends a packet through only one IFB device on its way out.
-            if await is_up(self._channel, Detour(each.name, self._channel).device):
-                await self.remove(interfaces)
-                raise OSError(
-                    f"{each.name} has a queue of its own, such as CAKE, and a gate cannot yet work before one"
-                )
-        if self._held and self._built_for == [(each.index, each.mtu) for each in interfaces]:
-            questions = [Requests(each.index).get_diversion(is_inward=self._is_inward) for each in interfaces]
-            questions += [self._requests.get_class(number) for number in list(self._classes)[:1]]
-            await self.write()
-            answers = await self._channel.change(lambda netlink: netlink.each(questions))
-            if all(isinstance(each, bytes) for each in answers) and await is_up(self._channel, self.device):
-                return
-            log.warning("the queue on %s was disturbed, and is being built again", self.device)
-        await self.remove(interfaces)
         try:
-            await self._build(interfaces)
+            places = [await self._place_for(each) for each in interfaces]
+            if places == self._places and await self._is_whole():
+                return
+            await self.remove(interfaces)
+            await self._build(places)
         except OSError:
             await self.remove(interfaces)
             raise
 
     async def remove(self, interfaces: Sequence[Device]) -> None:
         """In this order, or packets would be sent to a device that is gone. It removes an earlier run's queue too."""
-        self._held = None
+        self._held, self._places = None, None
+        indexes = [index for each in interfaces for index in (each.index, index_of(entrance_of(each.name)))]
         with suppress(OSError):
-            await self._send([Requests(each.index).delete_diversion(is_inward=self._is_inward) for each in interfaces])
+            await self._send(
+                [Requests(each).delete_diversion(hook) for each in indexes for hook in _HOOKS[self._direction]]
+            )
         await remove_device(self._channel, self.device)
 
-    @property
-    def _is_inward(self) -> bool:
-        return self._direction is Direction.UP
+    async def _place_for(self, interface: Device) -> _Place:
+        hooks = await self._channel.change(lambda netlink: hooks_kind(netlink, interface.index))
+        if self._direction is Direction.UP:
+            return _Place(interface.index, Hook.BEFORE_SQM if hooks == "ingress" else Hook.INWARD, interface.mtu)
+        if await is_up(self._channel, entrance := entrance_of(interface.name)):
+            return _Place(index_of(entrance), Hook.OUTWARD, interface.mtu)
+        if hooks == "ingress":
+            raise OSError(
+                f"{interface.name} has an ingress queue that its relay has not seen: start or restart the relay"
+            )
+        return _Place(interface.index, Hook.OUTWARD, interface.mtu)
 
-    async def _build(self, interfaces: Sequence[Device]) -> None:
+    async def _is_whole(self) -> bool:
+        if not self._held:
+            return False
+        questions = [Requests(each.device).get_diversion(each.hook) for each in self._places or ()]
+        questions += [self._requests.get_class(number) for number in list(self._classes)[:1]]
+        await self.write()
+        answers = await self._channel.change(lambda netlink: netlink.each(questions))
+        if all(isinstance(each, bytes) for each in answers) and await is_up(self._channel, self.device):
+            return True
+        log.warning("the queue on %s was disturbed, and is being built again", self.device)
+        return False
+
+    async def _build(self, places: list[_Place]) -> None:
         ours = self._requests
         await add_ifb(self._channel, self.device)
         sorting = ebpf.load_classifier(sorting_program())
         try:
-            frame_bytes = max((each.mtu for each in interfaces), default=1500) + FRAMING_BYTES
+            frame_bytes = max((each.mtu for each in places), default=1500) + FRAMING_BYTES
             await self._send([*ours.add_root_that_splits(frame_bytes), ours.classify_by_ebpf(sorting)])
         finally:
             os.close(sorting)
@@ -93,13 +115,14 @@ class Queue:
         await self._send([request for _, request in held.change(self._classes, list(self._classes))])
         picking = ebpf.load_classifier(self._classifier.picking_program(self._direction, ours.index))
         try:
-            for theirs in (Requests(each.index) for each in interfaces):
+            for place in places:
+                theirs = Requests(place.device)
                 with suppress(FileExistsError):
                     await self._send([theirs.add_hooks()])
-                await self._send([theirs.divert(picking, ours.index, is_inward=self._is_inward)])
+                await self._send([theirs.divert(picking, ours.index, place.hook)])
         finally:
             os.close(picking)
-        self._held, self._built_for = held, [(each.index, each.mtu) for each in interfaces]
+        self._held, self._places = held, places
 
     async def _has_fq_codel(self) -> bool:
         await self._send([self._requests.set_class(TRIAL_CLASS, HtbClass(htb.TOP, 1, 1, 1, 1, 0, 1514))])

@@ -11,6 +11,7 @@ AIRFARE = Path(sys.executable).with_name("airfare")
 API = "http://127.0.0.1:7400"
 """Of each relay, from inside its own namespace."""
 HOUSEHOLDS, INTERNET = "10.64.0.0/16", "198.51.100.0/24"
+PRIVILEGES = "+net_admin,+net_raw,+bpf"
 
 RELAY_TOML = """
 name = "{name}"
@@ -88,7 +89,6 @@ class Rooftop:
 
     def _start(self, command: str, *flags: str) -> "subprocess.Popen[bytes]":
         """With only the privileges that the systemd units give."""
-        privileges = "+net_admin,+net_raw" if command == "relay" else "+net_admin,+net_raw,+bpf"
-        wrappers = "nice", "-n", self.niceness, "setpriv", f"--bounding-set=-all,{privileges}"
+        wrappers = "nice", "-n", self.niceness, "setpriv", f"--bounding-set=-all,{PRIVILEGES}"
         arguments = *wrappers, self.program, command, "--config", self.config, *flags
         return self.namespace.spawn(arguments, self.folder / f"{command}.log")

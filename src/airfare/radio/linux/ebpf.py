@@ -32,6 +32,7 @@ class Register(IntEnum):
 class Helper(IntEnum):
     LOOK_UP = 1
     MONOTONIC_NS = 5
+    REDIRECT = 23
     LOAD_BYTES = 68  # bpf_skb_load_bytes_relative
 
 

@@ -3,18 +3,30 @@
 The interface's packets pass through it on their way to that queue. It is nftables that diverts them, since SQM's
 ingress queue leaves no place for a `clsact` filter.
 
+    the interface ── the entrance ─┬─ (a gate's device, and back) ── our device ── the entrance ── the interface's queue
+
+An IFB device hands a packet back to the device that it came from, and Linux then skips the packet's next tc action.
+So a packet could not pass through both a gate's device and ours. The entrance solves that. It is a second device, which
+never sends a packet itself. Its `clsact` stands in for the interface's, and uses up the action that is skipped. A
+filter on its root queue then sends every packet to our device, and an eBPF program passes on those that come back.
+
 An operator who saves the firewall saves that rule too, and may load it when the device does not exist. So the rule
 gives the device's index, which `nft` need not look up, and it diverts only while the relay renews a lease.
 """
 
+import os
 import re
+import socket
 import struct
 import zlib
 from collections.abc import Iterable
 
+from airfare.radio.linux import ebpf
 from airfare.radio.linux.datapath.channel import Channel
+from airfare.radio.linux.datapath.htb import Requests
 from airfare.radio.linux.datapath.ruleset import Chain, NamedSet, Ruleset
 from airfare.radio.linux.datapath.table import LEASE_MS, Table
+from airfare.radio.linux.ebpf import EXIT, Helper, Register, call, compute, jump_if, load
 from airfare.radio.linux.kernel import primary_name
 from airfare.radio.linux.netlink import CREATE, EXCLUSIVE, Request, attribute, text, u32
 
@@ -24,13 +36,14 @@ _NEW_LINK, _DELETE_LINK, _GET_LINK = 16, 17, 18
 _LINK = struct.Struct("=4xiII")  # its index, its flags, and which of them to change
 _FIRST_INDEX = 1 << 30  # far beyond those that the kernel gives out
 _UP = 1
+_ENTRANCE_MAJOR = 0xAFE
+_ARRIVED_BY, _NEXT_FILTER = 36, -1  # a field of `struct __sk_buff`, and a verdict
 _NAME, _QUEUE_LENGTH, _LINK_INFO, _INFO_KIND = 3, 13, 18, 1
 
 
 class Detour:
     def __init__(self, interface: str, channel: Channel) -> None:
-        fits = re.fullmatch(r"\w{1,12}", interface)
-        self.device = f"af_{interface}" if fits else f"af_{zlib.crc32(interface.encode()):08x}"
+        self.device, self.entrance = f"af_{_suffix(interface)}", entrance_of(interface)
         self._interface, self._channel = interface, channel
         self._table = Table(f"netdev {self.device}")
 
@@ -38,8 +51,11 @@ class Detour:
         await add_ifb(self._channel, self.device)
 
     async def divert(self) -> None:
+        if not await self._has_entrance():
+            await self._table.remove()
+            await self._lay_entrance()
         hook = f'egress device "{primary_name(self._interface)}" priority 0'
-        chains = {"detour": Chain([diverting(self.device)], hook)}
+        chains = {"detour": Chain([diverting(self.entrance)], hook)}
         await self._table.apply(Ruleset(chains, {LEASE: lease_of([self._interface])}))
         if self._table.failing:
             raise OSError(self._table.complaint)
@@ -58,12 +74,56 @@ class Detour:
     async def in_use(self) -> bool:
         """A chain can outlive its interface, and is then hooked to none."""
         is_hooked = await self._table.is_hooked_to("detour", primary_name(self._interface))
-        return is_hooked and not await self._table.has_other_rules() and await is_up(self._channel, self.device)
+        has_devices = await is_up(self._channel, self.device) and await self._has_entrance()
+        return is_hooked and has_devices and not await self._table.has_other_rules()
 
     async def remove(self) -> None:
         """In this order, or packets would be sent to a device that is gone."""
         await self._table.remove()
+        await remove_device(self._channel, self.entrance)
         await remove_device(self._channel, self.device)
+
+    async def _has_entrance(self) -> bool:
+        ours = Requests(index_of(self.entrance), _ENTRANCE_MAJOR)
+        questions = [ours.get_steering(), ours.get_root_filter()]
+        answers = await self._channel.change(lambda netlink: netlink.each(questions))
+        return all(isinstance(each, bytes) for each in answers) and await is_up(self._channel, self.entrance)
+
+    async def _lay_entrance(self) -> None:
+        await remove_device(self._channel, self.entrance)
+        await add_ifb(self._channel, self.entrance)
+        ours, device = Requests(index_of(self.entrance), _ENTRANCE_MAJOR), index_of(self.device)
+        program = ebpf.load_classifier(_passing_on(device, socket.if_nametoindex(self._interface)))
+        try:
+            requests = [ours.add_root(0), ours.divert_all(device), ours.add_hooks(), ours.steer(program)]
+            answers = await self._channel.change(lambda netlink: netlink.each(requests))
+        finally:
+            os.close(program)
+        if refusal := next((each for each in answers if isinstance(each, OSError)), None):
+            raise refusal
+
+
+def entrance_of(interface: str) -> str:
+    """While this device exists, filters for what the interface sends belong on its `clsact`."""
+    return f"af-{_suffix(interface)}"
+
+
+def _suffix(interface: str) -> str:
+    return interface if re.fullmatch(r"\w{1,12}", interface) else f"{zlib.crc32(interface.encode()):08x}"
+
+
+def _passing_on(from_index: int, to_index: int) -> ebpf.Program:
+    """Unlike a tc action, it leaves the packet marked as diverted, so that nftables does not divert it again."""
+    return [
+        load(Register.R2, 4, Register.R1, _ARRIVED_BY),
+        compute(Register.R0, "=", _NEXT_FILTER),
+        jump_if(Register.R2, "!=", from_index, "done"),
+        compute(Register.R1, "=", to_index),
+        compute(Register.R2, "=", 0),
+        call(Helper.REDIRECT),
+        "done",
+        EXIT,
+    ]
 
 
 def diverting(device: str) -> str:

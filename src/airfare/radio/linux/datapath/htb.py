@@ -3,6 +3,7 @@
 import socket
 import struct
 from collections.abc import Sequence
+from enum import Enum
 from typing import TypeAlias
 
 from msgspec import Struct
@@ -19,7 +20,8 @@ _KIND, _OPTIONS, _STATISTICS = 1, 2, 7
 _DELETE_FILTER, _GET_FILTER = 45, 46
 _ROOT, _HOOKS, _INWARD, _OUTWARD = 0xFFFF_FFFF, 0xFFFF_FFF1, 0xFFFF_FFF2, 0xFFFF_FFF3  # parents. See tc-bpf(8)
 _SPLITTER = 1 << 16
-_LAST_FILTER = 0xAF00 << 16  # the priority of a diversion, so that the operator's own filters come first
+_FIRST_FILTER, _LAST_FILTER = 1 << 16, 0xAF00 << 16  # priorities
+_DIRECT_ACTION = 1
 _STOLEN, _REDIRECT = 4, 1
 _RATE = struct.Struct("=xB6xI")  # the link layer, and bytes a second
 _ETHERNET = 1  # The kernel wants a table of transmission times unless it is told the link layer.
@@ -31,6 +33,14 @@ _SENT_STATISTICS, _QUEUE_STATISTICS = 1, 3  # See linux/gen_stats.h.
 _SENT, _QUEUED = struct.Struct("=Q"), struct.Struct("=4xII")
 _AUTOMATIC_HANDLES = 0x8000  # From here on, the kernel may already have given a handle to another queue.
 _ARP, _ANY_PROTOCOL = 0x0806, 3
+
+
+class Hook(Enum):
+    """Where a diversion stands. It comes after the operator's own filters, since a diverted packet skips the rest."""
+
+    OUTWARD = _OUTWARD, _LAST_FILTER
+    INWARD = _INWARD, _LAST_FILTER
+    BEFORE_SQM = _INWARD, _FIRST_FILTER  # An `ingress` queue's own filter would divert every packet first.
 
 
 class Fifo(Struct, frozen=True):
@@ -103,18 +113,36 @@ class Requests:
         """A `clsact`. The kernel refuses it if the device has one, or has an `ingress` queue."""
         return Request(_NEW_QDISC, CREATE | EXCLUSIVE, self._about(0xFFFF_0000, _HOOKS) + text(_KIND, "clsact"))
 
-    def divert(self, program_fd: int, to_index: int, *, is_inward: bool) -> Request:
+    def get_hooks(self) -> Request:
+        return Request(_GET_QDISC, ECHO, self._about(0, _HOOKS))
+
+    def divert(self, program_fd: int, to_index: int, hook: Hook) -> Request:
         """A filter that sends the packets that an eBPF program matches through an IFB device."""
-        redirect = attribute(2, struct.pack("=8xi8xiI", _STOLEN, _REDIRECT, to_index))
-        actions = attribute(1, attribute(1, _of_kind("mirred", redirect)))
-        options = actions + u32(6, program_fd) + text(7, "airfare")
-        return Request(_NEW_FILTER, CREATE | EXCLUSIVE, self._about_diversion(1, is_inward) + _of_kind("bpf", options))
+        options = _redirecting(to_index) + _running(program_fd)
+        return Request(_NEW_FILTER, CREATE | EXCLUSIVE, self._about_filter(*hook.value) + _of_kind("bpf", options))
 
-    def get_diversion(self, *, is_inward: bool) -> Request:
-        return Request(_GET_FILTER, 0, self._about_diversion(1, is_inward))
+    def get_diversion(self, hook: Hook) -> Request:
+        return Request(_GET_FILTER, 0, self._about_filter(*hook.value))
 
-    def delete_diversion(self, *, is_inward: bool) -> Request:
-        return Request(_DELETE_FILTER, 0, self._about_diversion(0, is_inward) + text(_KIND, "bpf"))
+    def delete_diversion(self, hook: Hook) -> Request:
+        """It leaves any other filter of the same priority."""
+        return Request(_DELETE_FILTER, 0, self._about_filter(*hook.value) + text(_KIND, "bpf"))
+
+    def divert_all(self, to_index: int) -> Request:
+        """A filter on our root queue."""
+        options = _redirecting(to_index) + _running_classic([(bpf.RETURN, 0, 0, _MAX_U32)])
+        return Request(_NEW_FILTER, CREATE, self._about_filter(self._ours, _FIRST_FILTER) + _of_kind("bpf", options))
+
+    def get_root_filter(self) -> Request:
+        return Request(_GET_FILTER, 0, self._about_filter(self._ours, _FIRST_FILTER))
+
+    def steer(self, program_fd: int) -> Request:
+        """The first filter for what the device sends. Its program returns a verdict, and not a class."""
+        options = _running(program_fd) + u32(8, _DIRECT_ACTION)
+        return Request(_NEW_FILTER, CREATE, self._about_filter(_OUTWARD, _FIRST_FILTER) + _of_kind("bpf", options))
+
+    def get_steering(self) -> Request:
+        return Request(_GET_FILTER, 0, self._about_filter(_OUTWARD, _FIRST_FILTER))
 
     def delete_root(self) -> Request:
         """The kernel refuses it if the root queue is someone else's."""
@@ -157,12 +185,11 @@ class Requests:
     def classify_by(self, program: Sequence[bpf.Step]) -> Request:
         """A filter, after that for ARP, whose program returns the whole identifier of a class, or 0 for none."""
         about = _MESSAGE.pack(self.index, 1, self._ours, 2 << 16 | socket.htons(_ANY_PROTOCOL))
-        options = attribute(4, struct.pack("=H", len(program))) + attribute(5, bpf.assemble(program))
-        return Request(_NEW_FILTER, CREATE, about + _of_kind("bpf", options))
+        return Request(_NEW_FILTER, CREATE, about + _of_kind("bpf", _running_classic(program)))
 
     def classify_by_ebpf(self, program_fd: int) -> Request:
         about = _MESSAGE.pack(self.index, 1, self._ours, 1 << 16 | socket.htons(_ANY_PROTOCOL))
-        return Request(_NEW_FILTER, CREATE, about + _of_kind("bpf", u32(6, program_fd) + text(7, "airfare")))
+        return Request(_NEW_FILTER, CREATE, about + _of_kind("bpf", _running(program_fd)))
 
     def get_class(self, number: int) -> Request:
         """The kernel answers this request only if it is asked to echo."""
@@ -184,9 +211,8 @@ class Requests:
     def _about(self, handle: int, parent: int) -> bytes:
         return _MESSAGE.pack(self.index, handle, parent, 0)
 
-    def _about_diversion(self, handle: int, is_inward: bool) -> bytes:
-        parent = _INWARD if is_inward else _OUTWARD
-        return _MESSAGE.pack(self.index, handle, parent, _LAST_FILTER | socket.htons(_ANY_PROTOCOL))
+    def _about_filter(self, parent: int, priority: int) -> bytes:
+        return _MESSAGE.pack(self.index, MAJOR, parent, priority | socket.htons(_ANY_PROTOCOL))
 
 
 def is_deletion(request: Request) -> bool:
@@ -214,6 +240,19 @@ def parse_counts(reply: bytes) -> Counts:
 def _splitting(fifo: ByteFifo) -> bytes:
     limits = _RATE.pack(_ETHERNET, _MAX_U32) + struct.pack("=12xI8x", min(fifo.bytes, _MAX_U32))
     return _of_kind("tbf", attribute(1, limits) + u32(6, fifo.splits_above_bytes))
+
+
+def _redirecting(to_index: int) -> bytes:
+    redirect = attribute(2, struct.pack("=8xi8xiI", _STOLEN, _REDIRECT, to_index))
+    return attribute(1, attribute(1, _of_kind("mirred", redirect)))
+
+
+def _running(program_fd: int) -> bytes:
+    return u32(6, program_fd) + text(7, "airfare")
+
+
+def _running_classic(program: Sequence[bpf.Step]) -> bytes:
+    return attribute(4, struct.pack("=H", len(program))) + attribute(5, bpf.assemble(program))
 
 
 def _of_kind(kind: str, options: bytes) -> bytes:

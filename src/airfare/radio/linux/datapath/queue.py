@@ -43,9 +43,16 @@ def qdiscs(netlink: Netlink, device: str) -> list[Qdisc]:
     return [qdisc for reply in netlink.stream(kind, question) if (qdisc := requests.parse_qdisc(reply))]
 
 
+def hooks_kind(netlink: Netlink, index: int) -> str | None:
+    """`clsact` or `ingress`, if the device has either. It lists no other queue, since there may be thousands."""
+    requests = Requests(index)
+    [answer] = netlink.each([requests.get_hooks()])
+    return qdisc.kind if isinstance(answer, bytes) and answer and (qdisc := requests.parse_qdisc(answer)) else None
+
+
 def foreign(found: Iterable[Qdisc]) -> Qdisc | None:
-    """Someone else's egress queue, which ours would replace. Ingress rules and `clsact` are not in our way."""
-    found = [qdisc for qdisc in found if qdisc.kind not in ("ingress", "clsact")]
+    """Someone else's egress queue, which ours would replace, or an `ingress`, which leaves no place for `clsact`."""
+    found = [qdisc for qdisc in found if qdisc.kind != "clsact"]
     if any(qdisc.is_ours for qdisc in found):
         return None
     return next((qdisc for qdisc in found if qdisc.major), None)
