@@ -8,7 +8,7 @@ import typer
 from typer.core import TyperGroup
 
 from airfare import __version__
-from airfare.cli import doctor, gate, relay, setup, stream
+from airfare.cli import doctor, gate, history, relay, setup, stream
 from airfare.errors import UserError
 
 OPTIONAL_PACKAGES = ("airfare_video", "airfare_map", "airfare_lab")
@@ -16,17 +16,19 @@ OPTIONAL_PACKAGES = ("airfare_video", "airfare_map", "airfare_lab")
 
 PANELS = {
     "Set up a mesh": ("plan", "keygen", "setup", "check"),
-    "Look after it": ("why", "doctor", "map", "stream"),
+    "Look after it": ("why", "worst", "doctor", "map", "stream"),
     "Run its services": ("relay", "gate", "origin", "ladder"),
+    "For developers": ("lab",),
 }
-LAB_PANEL = "The lab: simulations and tests, which an operator does not need"
 
 
 class _OperatorFirst(TyperGroup):
+    """It lists only the commands in `PANELS`. The lab's are listed under `lab`, and also run without that word."""
+
     def list_commands(self, ctx: Any) -> list[str]:
         panels = {name: panel for panel, names in PANELS.items() for name in names if name in self.commands}
-        for name, command in self.commands.items():
-            command.rich_help_panel = panels.setdefault(name, LAB_PANEL)  # type: ignore[attr-defined]
+        for name, panel in panels.items():
+            self.commands[name].rich_help_panel = panel  # type: ignore[attr-defined]
         return list(panels)
 
 
@@ -35,6 +37,7 @@ app.command()(relay.relay)
 app.command()(gate.gate)
 app.add_typer(stream.app, name="stream")
 app.command()(stream.why)
+app.command()(history.worst)
 app.add_typer(setup.app)
 app.add_typer(doctor.app)
 for package in filter(find_spec, OPTIONAL_PACKAGES):

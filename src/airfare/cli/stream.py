@@ -1,13 +1,15 @@
 """`airfare stream ...` and `airfare why`: a relay's API from the shell."""
 
 import time
-from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, NoReturn, TypeVar
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import typer
 
+from airfare.cli.calls import HOME, AsJson, Home, Token, call, fail
+from airfare.cli.history import why_then
+from airfare.cli.times import EXAMPLES
 from airfare.model.gate import LOWEST_PRIORITY
 from airfare.model.ladder import Ladder
 from airfare.model.stream import Name as StreamName
@@ -18,20 +20,12 @@ from airfare.model.words import delivery_words, explanation_words, grant_words, 
 if TYPE_CHECKING:
     from airfare.client import Client
 
-HOME = "http://127.0.0.1:7400"
-PATIENCE_S = 10
 FIRST_GRANT_S = 30  # A home that restarts without one of its replicas may take half as long.
 UNLIMITED_COLUMNS = 10_000
 LADDER = "500:55,1000:70,2000:82,4000:91,8000:96"
 MATCH_HELP = "Picks out other traffic: protocol, source, source_port, destination, destination_port or borrows."
 
-Answer = TypeVar("Answer")
 Name = Annotated[str, typer.Argument(metavar="STREAM", help="The stream's name.")]
-Home = Annotated[str, typer.Option("--relay", envvar="AIRFARE_RELAY", help="The API of the stream's home.")]
-Token = Annotated[str | None, typer.Option(envvar="AIRFARE_TOKEN", help="The API's token, if it has one.")]
-# Gains output that a program can parse. Off because people read it more often. Turn it on in scripts. Nothing was
-# measured, and it has no journal entry.
-AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 
 app = typer.Typer(no_args_is_help=True, help="Start, cap, stop, list and watch streams.")
 
@@ -63,8 +57,8 @@ def start(
             fields | {"ladder": _read_ladder(ladder), "asked_at": time.time()}, Stream, strict=False
         )
     except msgspec.ValidationError as error:
-        _fail(str(error).replace("`$.", "`"))
-    reply = _call(relay, token, lambda client: client.start(stream))
+        fail(str(error).replace("`$.", "`"))
+    reply = call(relay, token, lambda client: client.start(stream))
     _show(name, reply, as_json)
     if reply.grant is not None and reply.grant.state.final:
         typer.echo("airfare: a stream that has been stopped never runs again: choose a new name", err=True)
@@ -82,13 +76,13 @@ def cap(
     as_json: AsJson = False,
 ) -> None:
     """Cap a stream's rate, or lift its cap."""
-    _show(name, _call(relay, token, lambda client: client.cap(name, kbps)), as_json)
+    _show(name, call(relay, token, lambda client: client.cap(name, kbps)), as_json)
 
 
 @app.command()
 def stop(name: Name, relay: Home = HOME, token: Token = None, as_json: AsJson = False) -> None:
     """Stop a stream."""
-    _show(name, _call(relay, token, lambda client: client.stop(name)), as_json)
+    _show(name, call(relay, token, lambda client: client.stop(name)), as_json)
 
 
 @app.command("list")
@@ -108,7 +102,7 @@ def list_(
     from rich.table import Table
     from rich.text import Text
 
-    sessions = _call(relay, token, lambda client: client.sessions(partial=partial))
+    sessions = call(relay, token, lambda client: client.sessions(partial=partial))
     if as_json:
         typer.echo(msgspec.json.encode(sessions))
         return
@@ -153,24 +147,27 @@ def watch_(name: Name, relay: Home = HOME, token: Token = None, as_json: AsJson 
                 return Result.UNKNOWN
         return Result.OK
 
-    if (result := _call(relay, token, follow)) is not Result.OK:
+    if (result := call(relay, token, follow)) is not Result.OK:
         _show(name, Reply(result), as_json)
 
 
 def why(
     name: Annotated[str, typer.Argument(metavar="WHO", help="A household's address or name, or a stream's name.")],
+    at: Annotated[str | None, typer.Option(help=f"A past time for a household, such as {EXAMPLES}.")] = None,
     relay: Home = HOME,
     token: Token = None,
     as_json: AsJson = False,
 ) -> None:
     """Say what a household or a stream gets, and what limits it. Ask the relay where its traffic enters the mesh."""
-    answer = _call(relay, token, lambda client: client.why_household(name))
+    if at is not None:
+        why_then(name, at, relay, token, as_json)
+    answer = call(relay, token, lambda client: client.why_household(name))
     if answer.found:
         typer.echo(msgspec.json.encode(answer) if as_json else "\n".join(filter(None, (answer.sentence, answer.route))))
         raise typer.Exit(int(len(answer.found) > 1))
     try:
         msgspec.convert(name, StreamName)
-        reply = _call(relay, token, lambda client: client.why(name))
+        reply = call(relay, token, lambda client: client.why(name))
     except msgspec.ValidationError:
         reply = Reply(Result.UNKNOWN)
     if reply.result is Result.UNKNOWN and not as_json:
@@ -183,21 +180,6 @@ def why(
         typer.echo("\n".join(sentences + delivery_words(reply.grant, reply.delivered_kbps)))
 
 
-def _call(url: str, token: str | None, ask: Callable[["Client"], Awaitable[Answer]]) -> Answer:
-    import asyncio
-
-    from airfare.client import Client, ClientError
-
-    async def call() -> Answer:
-        async with Client(url, token, PATIENCE_S) as client:
-            return await ask(client)
-
-    try:
-        return asyncio.run(call())
-    except ClientError as error:
-        _fail(str(error))
-
-
 def _read_ladder(text: str) -> Ladder:
     try:
         if Path(text).suffix == ".json":
@@ -205,7 +187,7 @@ def _read_ladder(text: str) -> Ladder:
         else:
             ladder = msgspec.convert([layer.split(":") for layer in text.split(",")], Ladder, strict=False)
     except (OSError, ValueError) as error:
-        _fail(f"--ladder: expected something like {LADDER}, or a .json file of pairs: {error}")
+        fail(f"--ladder: expected something like {LADDER}, or a .json file of pairs: {error}")
     return ladder
 
 
@@ -213,8 +195,3 @@ def _show(name: str, reply: Reply, as_json: bool) -> None:
     typer.echo(msgspec.json.encode(reply) if as_json else reply_words(name, reply))
     if reply.result is not Result.OK:
         raise typer.Exit(1)
-
-
-def _fail(message: str) -> NoReturn:
-    typer.echo(f"airfare: {message}", err=True)
-    raise typer.Exit(2)

@@ -35,6 +35,7 @@ from airfare.client.feed import GrantFeed
 from airfare.client.follower import Follower
 from airfare.client.partings import PUT_OFF_S, Partings
 from airfare.model.gate import GateReport
+from airfare.model.history import Series, Worst
 from airfare.model.households import HouseholdAnswer, ListedHousehold
 from airfare.model.ladder import Kbps, Ladder
 from airfare.model.status import Problem, RelayStatus, SessionStatus, SettingsStatus
@@ -208,6 +209,16 @@ class Client:
 
     async def why_household(self, address_or_name: str) -> HouseholdAnswer:
         return await self._ask("GET", "/v1/households/why" + _query(search=address_or_name), HouseholdAnswer)
+
+    async def household_history(self, address_or_name: str, since: float, until: float) -> Series:
+        query = _query(search=address_or_name, since=since, until=until)
+        return await self._ask("GET", "/v1/history/household" + query, Series)
+
+    async def link_history(self, name: str, since: float, until: float) -> Series:
+        return await self._ask("GET", "/v1/history/link" + _query(link=name, since=since, until=until), Series)
+
+    async def worst(self, since: float, count: int = 10) -> Worst:
+        return await self._ask("GET", "/v1/history/worst" + _query(since=since, count=count), Worst)
 
     async def _sender_of(self, stream: Stream) -> dict[str, str]:
         """The parameter by which the home knows a layered stream's packets."""

@@ -58,7 +58,7 @@ class Complaints:
         if self._shell.relay.session(text):
             return HouseholdAnswer(f"{text} is the name of a stream.")
         if len(found := await self.find(text)) != 1:
-            return HouseholdAnswer(_choice_words(found), tuple(found[:MAX_FOUND]))
+            return HouseholdAnswer(choice_words(found), tuple(found[:MAX_FOUND]))
         (household,) = found
         networks = list(map(ip_network, household.prefixes))
 
@@ -141,7 +141,7 @@ def _title(household: ListedHousehold) -> str:
     return household.name if household.name in (prefix, first_address(prefix)) else f"{household.name} ({prefix})"
 
 
-def _choice_words(found: list[ListedHousehold]) -> str:
+def choice_words(found: list[ListedHousehold]) -> str:
     if not found:
         return "No listed household has such a name."
     names = "; ".join(map(_title, found[:MAX_NAMED])) + "; and more" * (len(found) > MAX_NAMED)

@@ -21,6 +21,7 @@ UNFINISHED = web.AppKey("unfinished", asyncio.Semaphore)
 
 Body = TypeVar("Body")
 Waited = Annotated[float, Meta(ge=0, le=1e9)]
+UnixTime = Annotated[float, Meta(ge=-1e12, le=1e12)]
 
 
 class _Parameters(msgspec.Struct):
@@ -30,8 +31,11 @@ class _Parameters(msgspec.Struct):
     version: Version | None = None
     asker: Count | None = None
     waited_s: Waited = 0
-    clock: Annotated[float, Meta(ge=-1e12, le=1e12)] | None = None
+    clock: UnixTime | None = None
     receipt: Receipt | None = None
+    since: UnixTime | None = None
+    until: UnixTime | None = None
+    count: Annotated[int, Meta(ge=1, le=100)] | None = None
 
 
 def _convert(value: object, parameter: str) -> Any:
@@ -104,6 +108,14 @@ def asker_of(request: web.Request) -> int | None:
     except ValueError as error:
         raise BadRequest("an asker is a whole number, as in ?asker=8120553", "asker") from error
     return asker
+
+
+def query_of(request: web.Request, field: str) -> Any:
+    """Returns None if the query does not have it."""
+    try:
+        return _convert(request.query.get(field), field)
+    except ValueError as error:
+        raise BadRequest.naming_the_field(error) from error
 
 
 def source_of(request: web.Request) -> dict[str, str]:

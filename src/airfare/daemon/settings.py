@@ -120,7 +120,7 @@ def _fingerprints(config: bytes, households: str) -> tuple[str, str]:
     """Of the settings that a mesh's relays usually have in common, and of the rest. Neither covers a secret."""
     common = msgspec.json.decode(config)
     own = [common.pop(key) for key in ("name", "location", "gate", "households", "second_data_dir", "one_disk")]
-    own += [common["api"].pop("host")]
+    own += [common["api"].pop("host"), common.pop("history")]
     own += [common["radio"].pop(key, None) for key in ("interfaces", "peers", "mesh_prefixes", "plain_links")]
     return _digest(common)[:6], _digest([own, households])[:6]
 
@@ -193,6 +193,7 @@ def without_a_restart(running: Config, wanted: Config) -> Config:
         location=wanted.location,
         log_level=wanted.log_level,
         gate=wanted.gate,
+        history=wanted.history,
         households=wanted.households,
         api=replace(wanted.api, host=running.api.host, port=running.api.port),
         radio=radio,

@@ -1,0 +1,27 @@
+"""Times as an operator types and reads them, in this machine's time zone."""
+
+import calendar
+import re
+from datetime import datetime, time, timedelta
+
+EXAMPLES = '"21:00", "yesterday 21:00", "friday 20:30" or "2027-01-09 21:00"'
+DAYS_BACK = {"today": 0, "yesterday": 1}
+
+
+def parse_time(text: str, now: datetime) -> datetime:
+    """A time of day, with a weekday or none, means the last one that has passed. Raises ValueError."""
+    if not (match := re.fullmatch(r"(?:([a-z]+) +)?(\d\d?):(\d\d)", text.strip().lower())):
+        return datetime.fromisoformat(text.strip())
+    day, today = match[1], datetime.combine(now, time(int(match[2]), int(match[3])))
+    if day in DAYS_BACK:
+        return today - timedelta(DAYS_BACK[day])
+    for earlier in (today - timedelta(days) for days in range(8)):
+        names = calendar.day_name[earlier.weekday()].lower(), calendar.day_abbr[earlier.weekday()].lower()
+        if earlier <= now and day in (None, *names):
+            return earlier
+    raise ValueError(f"{day} is not a day")
+
+
+def span_words(since: float, until: float) -> str:
+    first, last = datetime.fromtimestamp(since), datetime.fromtimestamp(until)
+    return f"from {first:%a %d %b %H:%M} to {last:{'%H:%M' if last.date() == first.date() else '%a %d %b %H:%M'}}"

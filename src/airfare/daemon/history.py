@@ -1,0 +1,61 @@
+"""The API's routes for the history that this relay's gate has written."""
+
+import time
+from pathlib import Path
+
+from aiohttp import web
+
+from airfare.daemon.complaints import Complaints, choice_words
+from airfare.daemon.parameters import BadRequest, query_of
+from airfare.daemon.settings import Settings
+from airfare.history.reader import NoHistory, Reader, finest_span_s
+from airfare.history.settings import DAY
+from airfare.history.sums import Subject
+from airfare.model.history import Kind, Series, Worst
+
+WORST_COUNT = 10
+
+
+class History:
+    """Its methods raise BadRequest."""
+
+    def __init__(self, settings: Settings, complaints: Complaints) -> None:
+        self._settings, self._complaints, self._reader = settings, complaints, Reader()
+
+    async def of_household(self, request: web.Request) -> Series:
+        if len(found := await self._complaints.find(request.query.get("search", ""))) != 1:
+            raise BadRequest(choice_words(found), "search")
+        return await self._series(request, Subject(Kind.HOUSEHOLD, found[0].prefixes[0]))
+
+    async def of_link(self, request: web.Request) -> Series:
+        return await self._series(request, Subject(Kind.LINK, request.query.get("link", "")))
+
+    async def worst(self, request: web.Request) -> Worst:
+        since, until = _times_of(request, 7 * DAY)
+        try:
+            return await self._reader.worst(self._file(), since, until, query_of(request, "count") or WORST_COUNT)
+        except NoHistory as error:
+            raise BadRequest(str(error), "history") from error
+
+    async def _series(self, request: web.Request, subject: Subject) -> Series:
+        since, until = _times_of(request, DAY)
+        span_s = finest_span_s(self._settings.config.history, time.time(), since, until)
+        try:
+            return await self._reader.series(self._file(), subject, span_s, since, until)
+        except NoHistory as error:
+            raise BadRequest(str(error), "history") from error
+
+    def _file(self) -> Path:
+        config = self._settings.config
+        if not config.history.days:
+            raise NoHistory("this relay keeps none, since `history.days` is 0")
+        return config.history_file
+
+
+def _times_of(request: web.Request, usual_s: float) -> tuple[float, float]:
+    since, until = query_of(request, "since"), query_of(request, "until")
+    until = time.time() if until is None else until
+    since = until - usual_s if since is None else since
+    if since >= until:
+        raise BadRequest("it must be before `until`, which is now by default", "since")
+    return since, until

@@ -1,0 +1,86 @@
+"""`airfare why --at`, `airfare worst` and their routes, on a relay whose history has a fade in it."""
+
+import json
+from contextlib import closing
+from datetime import datetime, timedelta
+
+import pytest
+
+from airfare.cli.times import parse_time
+from airfare.history.sums import Subject
+from airfare.history.writer import Minute, Writer
+from airfare.model.history import Kind
+from tests.daemon.rooftops import airfare, chain
+from tests.history.minutes import NORTH, USUAL, household, link
+
+SUNDAY_NOON = datetime(2027, 1, 10, 12)
+
+
+@pytest.mark.parametrize(
+    ("text", "meant"),
+    [
+        ("9:30", datetime(2027, 1, 10, 9, 30)),
+        ("21:00", datetime(2027, 1, 9, 21)),
+        (" Yesterday  08:00", datetime(2027, 1, 9, 8)),
+        ("friday 20:30", datetime(2027, 1, 8, 20, 30)),
+        ("sun 20:30", datetime(2027, 1, 3, 20, 30)),
+        ("2026-12-24 18:00", datetime(2026, 12, 24, 18)),
+    ],
+)
+def test_a_time_means_the_last_that_has_passed(text, meant):
+    assert parse_time(text, SUNDAY_NOON) == meant
+
+
+@pytest.mark.parametrize("text", ["", "25:00", "someday 20:00", "last night"])
+def test_what_is_no_time_is_refused(text):
+    with pytest.raises(ValueError):
+        parse_time(text, SUNDAY_NOON)
+
+
+@pytest.fixture(scope="module")
+def gateway(tmp_path_factory):
+    """Yesterday, its link fell from 40 to 10 Mbps between 20:50 and 21:10."""
+    eight = datetime.now().replace(hour=20, minute=0, second=0, microsecond=0) - timedelta(1)
+    with chain(tmp_path_factory.mktemp("history"), "ab") as (relay, _), closing(Writer()) as writer:
+        for number in range(120):
+            is_faded = 50 <= number < 70
+            sums = {
+                NORTH: link("north", 10 if is_faded else 40, 60 * is_faded, gain=0.5),
+                Subject(Kind.HOUSEHOLD, "10.64.7.2/32"): household("the mill", 2 if is_faded else 6, 60 * is_faded),
+            }
+            writer.write(Minute(eight.timestamp() + 60 * number, 60, sums), relay.folder / "disk/history.db", USUAL)
+        yield relay
+
+
+def ask(relay, *words):
+    return airfare(*words, "--relay", relay.url)
+
+
+@pytest.mark.realtime
+def test_why_names_the_link_that_limited_a_household_and_the_times_of_its_fade(gateway):
+    said = ask(gateway, "why", "10.64.7.2", "--at", "yesterday 21:00").stdout
+    assert "the mill received 2 Mbps" in said and "at a share of 2 Mbps, by the link north" in said
+    assert "20:50 to 21:10, when it had faded from 40 Mbps to 10 Mbps" in said
+    assert "Neither a full link" in ask(gateway, "why", "10.64.7.2", "--at", "yesterday 20:10").stdout
+
+
+@pytest.mark.realtime
+def test_why_does_not_call_a_time_with_no_record_a_good_one(gateway):
+    unrecorded = ask(gateway, "why", "10.64.7.2", "--at", "yesterday 19:00")
+    assert unrecorded.returncode == 1 and "Nothing is recorded" in unrecorded.stdout
+    assert "has no household 10.64.8.2" in ask(gateway, "why", "10.64.8.2", "--at", "yesterday 21:00").stderr
+
+
+@pytest.mark.realtime
+def test_worst_gives_a_links_fade_and_what_doubling_it_would_have_gained(gateway):
+    said = ask(gateway, "worst", "--days", "7").stdout
+    assert "full for 20 min, with 5 busy households" in said and "20:50 to 21:10" in said
+    assert "up to 50% more while it was full, or 750 MB" in said and "the mill (10.64.7.2/32): for 20 min" in said
+    assert json.loads(ask(gateway, "worst", "--json").stdout)["links"][0]["key"] == "north"
+
+
+@pytest.mark.realtime
+@pytest.mark.parametrize("query", ["since=soon", "since=nan", "count=0", "since=1e11", "until=1e99"])
+def test_a_bad_query_is_refused_by_its_field(gateway, query):
+    status, problem = gateway.call("GET", f"/v1/history/worst?{query}")
+    assert (status, problem["field"]) == (400, query.partition("=")[0])
