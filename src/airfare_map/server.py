@@ -2,14 +2,16 @@
 
 import asyncio
 import itertools
+import math
 import socket
+import time
 from collections import deque
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar, cast
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 from aiohttp import web
 from msgspec import Struct
@@ -18,6 +20,7 @@ from airfare.daemon.api import check_access, json_response, report_problems
 from airfare.daemon.config import Tokens, is_loopback
 from airfare.daemon.parameters import BadRequest
 from airfare.model.figures import link_figures, named_groups
+from airfare.model.history import Series, Worst
 from airfare.model.households import HouseholdAnswer, ListedHousehold
 from airfare.model.status import RelayStatus
 from airfare.model.stream import Reply, State
@@ -36,6 +39,7 @@ TIDY_EVERY_S = 60
 DETAILS_FRESH_S = 3.0  # however many pages ask for the same details, the relay is asked no more often than this
 MAX_DETAILS = 16  # different ones in that time
 MAX_SEARCHED = 8  # relays that are asked for a household
+HISTORY_DAYS = "1", "7", "30", "365"
 VISITORS = Public(most=256, most_an_address=256)  # connections, which may all come from one proxy
 
 Answer = TypeVar("Answer")
@@ -79,6 +83,7 @@ class MapServer:
                 web.get("/api/why", self._show_why),
                 web.get("/api/households", self._find_households),
                 web.get("/api/household", self._show_household),
+                web.get("/api/history/{what:household|link|worst}", self._show_history),
             ]
         )
 
@@ -166,6 +171,19 @@ class MapServer:
         home = self._find(request, "home")
         answer = await self._ask(home, f"/v1/households/why?{_search(request)}", HouseholdAnswer)
         return json_response(answer or HouseholdAnswer(f"The relay {home.name} does not answer."))
+
+    async def _show_history(self, request: web.Request) -> web.Response:
+        """Its times are whole minutes, so that pages can share an answer."""
+        if (days := request.query.get("days")) not in HISTORY_DAYS:
+            raise BadRequest(f"expected one of {', '.join(HISTORY_DAYS)}", "days")
+        what, now = request.match_info["what"], math.ceil(time.time() / 60) * 60
+        query = {key: request.query[key] for key in ("search", "link") if key in request.query}
+        times = {"since": now - int(days) * 86_400, "until": now}
+        path = f"/v1/history/{what}?{urlencode(query | times, errors='replace')}"
+        shape: Any = Worst if what == "worst" else Series
+        response = json_response({"now": now, "answer": await self._ask(self._find(request, "home"), path, shape)})
+        response.enable_compression()
+        return response
 
     def _find(self, request: web.Request, field: str) -> Relay:
         if relay := self._directory.relays.get(request.query.get(field, "")):

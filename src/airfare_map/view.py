@@ -24,6 +24,7 @@ class RelayView(Struct, frozen=True, omit_defaults=True):
     location: Location | None = None
     version: str | None = None
     observe_only: bool = False
+    has_gate: bool = False
     unmanaged: tuple[str, ...] = ()  # what its gate cannot manage, and why, as sentences
     url: str | None = None
     age_s: int | None = None  # of its last answer
@@ -113,6 +114,7 @@ def _relay(now: float, relay: Relay, health: Health, positions: Positions) -> Re
         location=positions.find(_aliases(relay)) or (summary.location if summary else None),
         version=summary.version if summary else None,
         observe_only=summary is not None and summary.observe_only,
+        has_gate=bool(summary and summary.gate),
         unmanaged=tuple(summary.gate.troubles()) if summary and summary.gate and _current(health) else (),
         url=relay.urls[0] if relay.urls else None,
         age_s=None if relay.answered_at is None else round(now - relay.answered_at),

@@ -3,6 +3,7 @@
 import { plot, thin } from "./chart.js";
 import { panelFor } from "./details.js";
 import { $, html, show } from "./dom.js";
+import { chosen } from "./history.js";
 import { showList } from "./list.js";
 import { MeshMap } from "./map.js";
 import { Mesh, ask } from "./mesh.js";
@@ -28,7 +29,7 @@ mesh.update(firstView);
  * `fetch()`, `show()`, `badge(link)`, `linkControls(link)`, `relayControls(relay)` and `streamControls(stream)`.
  */
 const extension = about.extension ? await (await import(about.extension)).extend({ mesh, notify }) : {};
-const map = new MeshMap(mesh, (chosen) => (location.hash = address(...chosen)), (link) => extension.badge?.(link));
+const map = new MeshMap(mesh, (names) => (location.hash = address(...names)), (link) => extension.badge?.(link));
 
 const actions = {
   theme: () => setTheme((localStorage.theme = document.documentElement.dataset.theme === "dark" ? "light" : "dark")),
@@ -37,6 +38,7 @@ const actions = {
   tab: ({ tab }) => Object.assign(listing, { tab, wanted: "" }),
   filter: ({ value }) => (listing.wanted = value === listing.wanted ? "" : value),
   group: ({ index }) => (panel.pointedAt = Number(index)),
+  history: ({ key, value }) => ((chosen[key] = value), void refreshDetails()),
   askAgain: () => ((panel.answer = null), void refreshDetails()),
   findRelays({ search }) {
     actions.tab({ tab: "relays" });

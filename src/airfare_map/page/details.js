@@ -2,10 +2,11 @@
 
 import { plot } from "./chart.js";
 import { $, html, show } from "./dom.js";
+import { Charts, HopPanel, WorstPanel } from "./history.js";
 import { ask, hops } from "./mesh.js";
+import { MOST_ROWS, heading, table } from "./parts.js";
 import { GAP, NOT_SURVEYED, TAIL_MARK, address, ago, capacityOf, count, destination, healthOf, linkLink, loadOf, loadMeter, mbps, medium, priceOf, relayLink, stateOf, streamLink } from "./words.js";
 
-const MOST_ROWS = 12;
 const WHY_EVERY_MS = 4000; // each question crosses the stream's path and comes back
 const MEANINGS = {
   down: "It does not answer, and no neighbour has heard it since. It has stopped, or it is cut off.",
@@ -14,15 +15,6 @@ const MEANINGS = {
   new: "A neighbour has named it, and the map has not asked it yet.",
   plain: "These routers run no relay, so they count as one link, and nothing is guaranteed on it.",
 };
-
-const heading = (title) => html`<div class="row"><h2>${title}</h2><a class="last" href="#">Close</a></div>`;
-
-function table(headings, rows, most = MOST_ROWS) {
-  if (!rows.length) return html`<p class="soft">None.</p>`;
-  return html`<table><tr>${headings.map((text) => html`<th>${text}</th>`)}</tr>
-    ${rows.slice(0, most).map((cells) => html`<tr>${cells.map((cell) => html`<td>${cell}</td>`)}</tr>`)}</table>
-    ${rows.length > most && html`<p class="soft">And ${rows.length - most} more.</p>`}`;
-}
 
 const streamTable = (streams) =>
   table(["stream", "to", "bitrate"], streams.map((stream) => [streamLink(stream), destination(stream), stateOf(stream)]));
@@ -42,6 +34,9 @@ function remarks(relays, field) {
   return [all.slice(0, MOST_ROWS / 2), all.length > MOST_ROWS / 2 && html`<p class="soft">And ${all.length - MOST_ROWS / 2} more.</p>`];
 }
 
+const historyLinks = (relays) =>
+  relays.filter(({ has_gate }) => has_gate).slice(0, MOST_ROWS).map(({ id }) => html`<p><a href="${address("worst", id)}">History: what was congested behind ${id}</a></p>`);
+
 function pathTable(mesh, path) {
   const hopRow = ([a, b]) => {
     const link = mesh.link(a, b);
@@ -53,7 +48,7 @@ function pathTable(mesh, path) {
 
 /** A panel has `marked` for the map, and `show`. A `fetch` brings what the view of the whole mesh leaves out. */
 export function panelFor(mesh, extension, [kind, ...names]) {
-  const panels = new Map([["link", LinkPanel], ["relay", RelayPanel], ["stream", StreamPanel], ["household", HouseholdPanel]]);
+  const panels = new Map([["link", LinkPanel], ["relay", RelayPanel], ["stream", StreamPanel], ["household", HouseholdPanel], ["hop", HopPanel], ["worst", WorstPanel]]);
   return Object.assign(new (panels.get(kind) ?? Overview)(), { mesh, extension, names });
 }
 
@@ -81,6 +76,7 @@ class Overview {
       ${gates.length > 0 && html`<h3>Unmanaged households</h3>
         ${remarks(gates, "unmanaged")}`}
       ${unapplied.length > 0 && html`<h3>Settings not in force</h3>${remarks(unapplied, "unapplied")}`}
+      ${historyLinks(answered)}
       <h3>Fullest links</h3>
       ${table(["link", "load", "price"], links.slice(0, 6).map((link) => [linkLink(link.a, link.b), loadOf(link), priceOf(link)]))}
       <h3>Versions</h3>${census("version", answered.map(({ version }) => version))}
@@ -169,6 +165,7 @@ class RelayPanel {
         ["Location", relay.location ? `${latitude.toFixed(5)}, ${longitude.toFixed(5)}` : "Unknown, so it is drawn near its neighbours."],
       ])}
       ${relay.health !== "plain" && this.extension.relayControls?.(relay)}
+      ${historyLinks([relay])}
       <h3>Its links</h3>${table(["to", "channel", "capacity", "load"], fullestFirst.map(linkRow), Infinity)}
       <h3>Streams from, to or through it</h3>${streamTable(streams)}`);
   }
@@ -227,6 +224,11 @@ class StreamPanel {
 /** Its relay measures the household's traffic for each answer, so it is asked only once, and then on request. */
 class HouseholdPanel {
   answer = null;
+  #charts;
+
+  get charts() {
+    return (this.#charts ??= new Charts("household", { home: this.names[0], search: this.names[1] }));
+  }
 
   get path() {
     const { path = [], tail } = this.answer ?? {};
@@ -239,7 +241,7 @@ class HouseholdPanel {
 
   /** Returns true if the map should move to show a new answer. */
   async fetch() {
-    if (this.answer) return false;
+    if (this.answer) return void (this.mesh.relays.get(this.names[0])?.has_gate && (await this.charts.fetch()));
     this.answer = await ask("api/household", { home: this.names[0], search: this.names[1] });
     this.askedAt = new Date();
     return true;
@@ -257,6 +259,8 @@ class HouseholdPanel {
         ["Weight", household.weight ?? 1],
         ["Stream", stream && streamLink({ home: this.names[0], name: stream })],
       ])}
-      ${pathTable(this.mesh, this.path)}`);
+      ${pathTable(this.mesh, this.path)}
+      ${this.mesh.relays.get(this.names[0])?.has_gate && this.charts.markup}`);
+    if ($("#history-rate")) this.charts.draw();
   }
 }

@@ -18,11 +18,12 @@ export const medium = ({ channel, plain }) => (channel === null ? "wire" : chann
 /** The relay at which a stream leaves the mesh, or else its address. */
 export const destination = ({ to, path }) => (path.length && !path.at(-1).includes(TAIL_MARK) ? path.at(-1) : to);
 
-export function ago(seconds) {
-  if (seconds === undefined) return "never";
+export function duration(seconds) {
   const [size, unit] = [[86400, "d"], [3600, "h"], [60, "min"]].find(([size]) => seconds >= 2 * size) ?? [1, "s"];
-  return `${Math.round(seconds / size)} ${unit} ago`;
+  return `${Math.round(seconds / size)} ${unit}`;
 }
+
+export const ago = (seconds) => (seconds === undefined ? "never" : `${duration(seconds)} ago`);
 
 export const relayLink = (id) => html`<a href="${address("relay", id)}">${id}</a>`;
 export const linkLink = (a, b) => html`<a href="${address("link", a, b)}">${a} – ${b}</a>`;
