@@ -3,7 +3,7 @@ from datetime import datetime, timedelta
 
 import pytest
 
-from airfare.history.sums import Subject
+from airfare.history.sums import DOWNLOADS_S, VIEWERS_S, Subject
 from airfare.history.writer import Minute, Writer
 from airfare.model.history import Kind
 from tests.daemon.rooftops import chain
@@ -25,5 +25,7 @@ def gateway(tmp_path_factory):
                 NORTH: link("north", 10 if is_faded else 40, 60 * is_faded, gain=0.5),
                 Subject(Kind.HOUSEHOLD, "10.64.7.2/32"): household("the mill", 2 if is_faded else 6, 60 * is_faded),
             }
+            sums[NORTH].figures[VIEWERS_S] = 60 * (9 if number >= 60 else 4)
+            sums[NORTH].figures[DOWNLOADS_S] = 60
             writer.write(Minute(eight.timestamp() + 60 * number, 60, sums), relay.folder / "disk/history.db", USUAL)
         yield relay

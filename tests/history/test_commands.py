@@ -64,3 +64,12 @@ def test_worst_gives_a_links_fade_and_what_doubling_it_would_have_gained(gateway
 def test_a_bad_query_is_refused_by_its_field(gateway, query):
     status, problem = gateway.call("GET", f"/v1/history/worst?{query}")
     assert (status, problem["field"]) == (400, query.partition("=")[0])
+
+
+@pytest.mark.realtime
+def test_a_plan_takes_its_crowd_from_the_busiest_hour(gateway, tmp_path):
+    (tmp_path / "map.csv").write_text("from,to,mbps,type\ng,north,20,cable\ng,south,20,cable\n")
+    options = "--gateway", "g", "--out", tmp_path / "plan.html", "--history", gateway.url
+    said = " ".join(airfare("plan", tmp_path / "map.csv", *options).stdout.split())
+    assert "at 21:00. Viewers: 9; downloads: 1; calls: 0. 100% of them" in said
+    assert "g - north" in said and "g - south" not in said

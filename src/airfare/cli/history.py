@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
-from airfare.cli.calls import HOME, AsJson, Home, Token, call, fail
+from airfare.calls import HOME, AsJson, Home, Token, call, fail
 from airfare.cli.times import EXAMPLES, parse_time, span_words
 from airfare.history.settings import DAY, HOUR
 from airfare.model.history import Period, Series, Sufferer, Use, Worst

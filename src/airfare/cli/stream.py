@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
-from airfare.cli.calls import HOME, AsJson, Home, Token, call, fail
+from airfare.calls import HOME, AsJson, Home, Token, call, fail
 from airfare.cli.history import why_then
 from airfare.cli.times import EXAMPLES
 from airfare.model.gate import LOWEST_PRIORITY

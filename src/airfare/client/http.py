@@ -35,7 +35,7 @@ from airfare.client.feed import GrantFeed
 from airfare.client.follower import Follower
 from airfare.client.partings import PUT_OFF_S, Partings
 from airfare.model.gate import GateReport
-from airfare.model.history import Series, Worst
+from airfare.model.history import BusiestHour, Series, Worst
 from airfare.model.households import HouseholdAnswer, ListedHousehold
 from airfare.model.ladder import Kbps, Ladder
 from airfare.model.status import Problem, RelayStatus, SessionStatus, SettingsStatus
@@ -219,6 +219,10 @@ class Client:
 
     async def worst(self, since: float, count: int = 10) -> Worst:
         return await self._ask("GET", "/v1/history/worst" + _query(since=since, count=count), Worst)
+
+    async def busiest_hour(self) -> BusiestHour:
+        """Of the last week."""
+        return await self._ask("GET", "/v1/history/busiest", BusiestHour)
 
     async def _sender_of(self, stream: Stream) -> dict[str, str]:
         """The parameter by which the home knows a layered stream's packets."""

@@ -1,6 +1,8 @@
 """The API's routes for the history that this relay's gate has written."""
 
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from aiohttp import web
@@ -11,9 +13,10 @@ from airfare.daemon.settings import Settings
 from airfare.history.reader import NoHistory, Reader, finest_span_s
 from airfare.history.settings import DAY
 from airfare.history.sums import Subject
-from airfare.model.history import Kind, Series, Worst
+from airfare.model.history import BusiestHour, Kind, Series, Worst
 
 WORST_COUNT = 10
+WEEK = 7 * DAY
 
 
 class History:
@@ -31,25 +34,28 @@ class History:
         return await self._series(request, Subject(Kind.LINK, request.query.get("link", "")))
 
     async def worst(self, request: web.Request) -> Worst:
-        since, until = _times_of(request, 7 * DAY)
-        try:
-            return await self._reader.worst(self._file(), since, until, query_of(request, "count") or WORST_COUNT)
-        except NoHistory as error:
-            raise BadRequest(str(error), "history") from error
+        with self._file() as path:
+            return await self._reader.worst(path, *_times_of(request, WEEK), query_of(request, "count") or WORST_COUNT)
+
+    async def busiest_hour(self, request: web.Request) -> BusiestHour:
+        with self._file() as path:
+            return await self._reader.busiest_hour(path, *_times_of(request, WEEK))
 
     async def _series(self, request: web.Request, subject: Subject) -> Series:
         since, until = _times_of(request, DAY)
         span_s = finest_span_s(self._settings.config.history, time.time(), since, until)
-        try:
-            return await self._reader.series(self._file(), subject, span_s, since, until)
-        except NoHistory as error:
-            raise BadRequest(str(error), "history") from error
+        with self._file() as path:
+            return await self._reader.series(path, subject, span_s, since, until)
 
-    def _file(self) -> Path:
+    @contextmanager
+    def _file(self) -> Iterator[Path]:
         config = self._settings.config
         if not config.history.days:
-            raise NoHistory("this relay keeps none, since `history.days` is 0")
-        return config.history_file
+            raise BadRequest("this relay keeps none, since `history.days` is 0", "history")
+        try:
+            yield config.history_file
+        except NoHistory as error:
+            raise BadRequest(str(error), "history") from error
 
 
 def _times_of(request: web.Request, usual_s: float) -> tuple[float, float]:

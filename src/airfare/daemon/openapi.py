@@ -33,7 +33,7 @@ PARAMETERS = {
     "stamps": "`true` puts an `id` before each event and heartbeat: the seconds since the request arrived",
     "search": "An address of a household, or all or part of its name",
     "link": "The name of one of the gate's links",
-    "since": "A Unix time. By default it is a day before `until`, or a week for the worst",
+    "since": "A Unix time. By default it is a day before `until`, or a week for the worst and the busiest",
     "until": "A Unix time, which is now by default",
     "count": "How many links and how many households to list, from 1 to 100. The default is 10",
     "partial": "`true` lists the streams that the relay is sure of, even while it waits for a neighbour",

@@ -11,13 +11,14 @@ from airfare.gate.prices import Curves
 from airfare.gate.shares import Group, Share
 from airfare.gate.tree import HEADERS, Household, Link, Tree
 from airfare.history.recorder import Recorder
-from airfare.history.sums import ANSWERS, LOSSES, TRIPS_S, WAYS, Figure, Subject, Sums
+from airfare.history.sums import ANSWERS, CALLS_S, DOWNLOADS_S, LOSSES, TRIPS_S, VIEWERS_S, WAYS, Figure, Subject, Sums
 from airfare.model.gate import FULL
 from airfare.model.history import Kind
 
 SAMPLE_S = 2.0
 SATURATED = 0.9  # of a link's capacity, or of a household's plan
 HELD = 0.5  # of its share. A household that uses less is not held back by a full link
+ACTIVE_KBPS = 150  # above which a household counts as watching, or as calling
 OUTAGE_S = 60.0  # A witness that is silent for longer has been switched off, and its probes do not count as lost.
 MOST_UNANSWERED = 64
 CROSSED = 2, 5  # the places of those counters among a household's words, by direction
@@ -96,6 +97,7 @@ class Records:
                 crossed_mbit = (household.words[CROSSED[direction]] - before[CROSSED[direction]]) / 125 * PAYLOAD_MBIT
                 mbit[link][direction] += crossed_mbit
                 _add_share(sums, WAYS[direction], share, bottlenecks[direction][link], crossed_mbit, seconds)
+            _add_activity(links[link], household.shares[Direction.DOWN], seconds)
             if probing := self._probing.get(link.router or household.witness):
                 probing.add_to(sums)
         for link in reversed(self._tree.links):
@@ -156,6 +158,13 @@ def _add_share(sums: Sums, way: int, share: Share, bottleneck: _Bottleneck | Non
             figures[way + _CONGESTED_S] += seconds
             figures[way + _CONGESTED_MBIT] += share_kbps * PAYLOAD_MBIT * seconds
             sums.causes[way, bottleneck.name] = sums.causes.get((way, bottleneck.name), 0) + seconds
+
+
+def _add_activity(sums: Sums, share: Share, seconds: float) -> None:
+    if share.calls_kbps >= ACTIVE_KBPS:
+        sums.figures[CALLS_S] += seconds
+    if share.use_kbps - share.calls_kbps >= ACTIVE_KBPS:
+        sums.figures[DOWNLOADS_S if share.is_download else VIEWERS_S] += seconds
 
 
 def _add_group(sums: Sums, way: int, group: Group, curves: Curves, mbit: float, seconds: float) -> None:

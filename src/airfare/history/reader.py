@@ -15,13 +15,14 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from airfare.history.settings import DAY, HOUR, SPANS, HistorySettings
-from airfare.history.sums import BLOCK, WAYS, WIDTH, Figure, Packed, Subject, period_of
+from airfare.history.sums import ACTIVITIES, BLOCK, WAYS, WIDTH, Figure, Packed, Subject, period_of
 from airfare.history.writer import check_format
-from airfare.model.history import Kind, Series, Sufferer, Worst
+from airfare.model.history import BusiestHour, Demand, Kind, Series, Sufferer, Worst
 
 MOST_PERIODS = 1500  # in a series, which is a day by the minute
 MOST_HOURS = 8 * 24  # from which the worst are added up. A longer time is added up from its days
 TURN_ROWS = 32  # about 2 ms
+LEAST_HOUR_S = 600  # that must have been recorded for an hour to be the busiest
 SUFFERING = {Kind.LINK: Figure.HOUSEHOLD_S, Kind.HOUSEHOLD: Figure.CONGESTED_S}
 ONE_BLOCK = """
     SELECT start, seconds, data FROM periods LEFT JOIN blocks ON period = id AND number = ?
@@ -87,6 +88,25 @@ class Reader:
                 return Sufferer(subjects[number].key, subjects[number].name, total, totals[number].worst[1])
 
             return Worst(span_s, seconds, *([*map(sufferer, ranked[kind])] for kind in Kind))
+
+    async def busiest_hour(self, path: Path, since: float, until: float) -> BusiestHour:
+        async with self._reading(path) as file:
+            subjects = await file.subjects()
+            links = _by_block([number for number, each in subjects.items() if each.kind == Kind.LINK])
+            busy: dict[int, float] = defaultdict(float)
+            for block in links:
+                async for start, seconds, packed in file.blocks(block, HOUR, since, until):
+                    if packed and seconds >= LEAST_HOUR_S:
+                        busy[start] += sum(sum(packed.column(each)) for each in ACTIVITIES) / seconds
+            if not busy:
+                raise NoHistory(f"no hour has {LEAST_HOUR_S // 60} minutes of history in that time")
+            at, demands = max(busy, key=busy.__getitem__), {}
+            for block, numbers in links.items():
+                async for _, seconds, packed in file.blocks(block, HOUR, at, at + HOUR):
+                    rows = {number: packed.row(number % BLOCK)[0] for number in numbers} if packed else {}
+                    for number, figures in rows.items():
+                        demands[subjects[number].key] = Demand(*(round(figures[i] / seconds, 2) for i in ACTIVITIES))
+            return BusiestHour(at, demands)
 
     @asynccontextmanager
     async def _reading(self, path: Path) -> AsyncIterator["_File"]:

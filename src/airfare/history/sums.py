@@ -33,7 +33,9 @@ class Figure(IntEnum):
 
 
 DOWN, UP = WAYS = 0, len(Figure)  # where each direction's sums begin
-ANSWERS, LOSSES, TRIPS_S, WIDTH = range(2 * len(Figure), 2 * len(Figure) + 4)
+ANSWERS, LOSSES, TRIPS_S = range(2 * len(Figure), 2 * len(Figure) + 3)
+VIEWERS_S, DOWNLOADS_S, CALLS_S = ACTIVITIES = range(TRIPS_S + 1, TRIPS_S + 4)  # of the households directly on a link
+WIDTH = ACTIVITIES.stop
 
 _MEANS = struct.Struct(f"<{BLOCK * WIDTH}e")
 _COLUMN = struct.Struct(f"<{BLOCK}e")

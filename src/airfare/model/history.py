@@ -72,3 +72,16 @@ class Worst(Struct, frozen=True):
     seconds: float  # that were recorded
     links: list[Sufferer]
     households: list[Sufferer]
+
+
+class Demand(Struct, frozen=True):
+    """How many households did each thing at a time, on average."""
+
+    viewers: float  # with all others that fetch in pieces
+    downloads: float
+    calls: float
+
+
+class BusiestHour(Struct, frozen=True):
+    at: int
+    links: dict[str, Demand]  # of the households that are directly on each

@@ -8,7 +8,7 @@ from airfare.model.stream import MAX_HOPS
 from airfare_lab.generate.maps.build import GUESSED_CAPACITIES, GUESSED_GATEWAYS
 from airfare_lab.generate.maps.parts import printable
 from airfare_lab.generate.mesh import Mesh, roofs_out_of_reach
-from airfare_lab.plan.forecast import LISTED, Forecast
+from airfare_lab.plan.forecast import HUBS, LISTED, Forecast
 from airfare_lab.plan.sharing import QUALITY
 from airfare_lab.report import markdown
 
@@ -48,11 +48,15 @@ def answer(mesh: Mesh, found: Forecast) -> list[Section]:
 
 def _assumptions(mesh: Mesh) -> Section:
     model = (
-        "This is a model, in which everyone watches one kind of video through the nearest gateway, and nobody "
-        "downloads. Its shaper is ideal, since it always knows every capacity and which links interfere. "
-        "Its airfare has a relay on every roof."
+        "This is a model, in which everyone watches one kind of video, and all go through the nearest gateway. "
+        "Its shaper is ideal, since it always knows every capacity and which links interfere. "
+        "A gateway of airfare has been given the tree of links, but only relays learn which roofs interfere. "
+        "The verdict and the upgrades are for a relay on every roof."
     )
-    options = "Say what you know with --viewers, --gateway, --uplink-mbps, --links, --radio-mbps and --channels."
+    options = (
+        "Say what you know with --viewers, --downloads and --calls, or --history, "
+        "and with --gateway, --uplink-mbps, --links, --radio-mbps and --channels."
+    )
     return Section("What this assumes", [model, *mesh.notes, options])
 
 
@@ -85,7 +89,11 @@ def _verdict(found: Forecast) -> str:
 
 
 def _comparison(mesh: Mesh, found: Forecast) -> Section:
-    outcomes = {"no shaping": found.unshaped, "an ideal gateway shaper": found.shaped, "airfare": found.airfare}
+    outcomes = {"no shaping": found.unshaped, "an ideal gateway shaper": found.shaped}
+    outcomes["airfare at the gateways alone"] = found.gateways_alone
+    if found.relays:
+        outcomes[f"airfare there and at {_count(min(len(found.relays), HUBS), 'hub')}"] = found.with_hubs
+    outcomes["airfare"] = found.airfare
     if found.upgrades:
         outcomes[f"airfare, with {_count(len(found.upgrades), 'link')} upgraded"] = found.upgraded
     outcomes = {name: outcome.with_those_cut_off(mesh.connected_share) for name, outcome in outcomes.items()}
@@ -106,11 +114,20 @@ def _comparison(mesh: Mesh, found: Forecast) -> Section:
     elif found.airfare.served < MOST_SERVED:
         paragraphs.append("The mesh is far too slow for so many viewers, so add capacity first.")
     if found.airfare.served - found.shaped.served >= MORE_SERVED:
-        paragraphs.append("The origin turns viewers away by itself. The gate does if gate.curve begins at [500, 55].")
+        paragraphs.append("Only the origin turns viewers away. A gate shares the airtime among all households.")
     if guessed := [what for note, what in BIG_GUESSES.items() if any(each.startswith(note) for each in mesh.notes)]:
         paragraphs.append(f"This rests on guesses about: {', '.join(guessed)}.")
     rows = [[name, f"{it.quality:.1f}", f"{it.worst_tenth:.1f}", f"{it.served:.1%}"] for name, it in outcomes.items()]
     header = ["with", "mean quality", "worst tenth", "viewers served"]
+    if len(found.airfare.downloads_kbps):
+        header.append("a download's Mbps")
+        rows = [
+            [*row, f"{it.downloads_kbps.mean() / 1000:.1f}"] for row, it in zip(rows, outcomes.values(), strict=True)
+        ]
+    if len(found.airfare.whole_calls):
+        header.append("clear calls")
+        rows = [[*row, f"{it.whole_calls.mean():.0%}"] for row, it in zip(rows, outcomes.values(), strict=True)]
+        scale += " A call is clear if it has 1 Mbps each way and meets no full queue."
     return Section("Would airfare help?", [*paragraphs, scale], [header, *rows])
 
 
@@ -136,7 +153,7 @@ def _relays(mesh: Mesh, found: Forecast) -> Section:
     if not found.relays:
         return Section(title, [first, "Further relays would see little more congestion."])
     why = (
-        "A relay counts the plain routers behind it as one link, so it cannot tell their viewers apart. "
+        "Unless it is given the tree, a relay counts the plain routers behind it as one link. "
         "Add relays in this order, to see the most congestion directly."
     )
     rows = [["", "roof", "congestion seen so far"], ["", "the gateways", f"{sum(found.gateways.values()):.0%}"]]

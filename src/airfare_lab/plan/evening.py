@@ -1,11 +1,13 @@
 """A sample of a busy evening: several moments, each with its own viewers and its own fading."""
 
-from collections.abc import Collection, Sequence
+from collections import defaultdict
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
+from enum import IntEnum
 from functools import cached_property
 from itertools import pairwise
 from math import ceil, inf
-from typing import Self, TypeAlias
+from typing import Any, Self, TypeAlias
 
 import networkx as nx
 import numpy as np
@@ -25,14 +27,34 @@ SAMPLE = 2000  # viewers over all moments, so that no advice rests on where a fe
 MOST_MOMENTS = 100
 
 
+class Activity(IntEnum):
+    WATCHES = 0
+    CALLS = 1
+    DOWNLOADS = 2
+
+
+@dataclass(frozen=True)
+class Crowd:
+    """How many do each thing at once."""
+
+    viewers: int
+    calls: int = 0
+    downloads: int = 0
+    seats: Mapping[str, float] | None = None  # how likely each roof is. By default, as it has households
+
+
 @dataclass(frozen=True)
 class Evening:
-    """Arrays by viewer, link or group list those of the first moment, then those of the second, and so on."""
+    """A user is a viewer, a call or a download.
+
+    Arrays by user, link or group list those of the first moment, then those of the second, and so on.
+    """
 
     air: Air  # with each link's usual capacity
     conflicts: csr_array  # of each link with each other
     kbps: Array  # each link's capacity, with a row for each moment
-    routes: Sequence[Route]  # of each viewer, from its gateway
+    routes: Sequence[Route]  # of each user, from its gateway
+    activities: Sequence[Activity]  # of each user at one moment
     uplink_kbps: float = inf
     groups: tuple[tuple[int, ...], ...] = ()  # those that have been found so far
 
@@ -43,15 +65,18 @@ class Evening:
     @property
     def viewers(self) -> int:
         """At one moment."""
-        return len(self.routes) // self.moments
+        return self.activities.count(Activity.WATCHES)
+
+    def those_who(self, activity: Activity) -> "np.ndarray[Any, np.dtype[np.intp]]":
+        return np.flatnonzero(np.tile(self.activities, self.moments) == activity)
 
     @cached_property
     def crossings(self) -> csr_array:
-        """The airtime of one kbps of each viewer (columns) on each link (rows)."""
+        """The airtime of one kbps of each user (columns) on each link (rows)."""
         numbers, count = self.air.neighbours, len(self.air.links)
         crossed = [
-            [viewer // self.viewers * count + numbers[a][b] for a, b in pairwise(route)]
-            for viewer, route in enumerate(self.routes)
+            [user // len(self.activities) * count + numbers[a][b] for a, b in pairwise(route)]
+            for user, route in enumerate(self.routes)
         ]
         return csr_array(sparse.diags_array(1 / self.kbps.ravel()) @ _ones_at(crossed, self.kbps.size).T)
 
@@ -62,9 +87,9 @@ class Evening:
 
     @cached_property
     def airtime(self) -> csr_array:
-        """The share of each group, and then of each uplink (rows), that one kbps of each viewer (columns) takes."""
+        """The share of each group, and then of each uplink (rows), that one kbps of each user (columns) takes."""
         gateways, numbers = np.unique([route[0] for route in self.routes], return_inverse=True)
-        uplinks = np.arange(len(self.routes)) // self.viewers * len(gateways) + numbers
+        uplinks = np.arange(len(self.routes)) // len(self.activities) * len(gateways) + numbers
         uses = _ones_at(uplinks[:, None].tolist(), self.moments * len(gateways)).T / self.uplink_kbps
         return csr_array(sparse.vstack([self.members @ self.crossings, csr_array(uses)]))
 
@@ -90,11 +115,23 @@ class Evening:
             found.add(tuple(sorted(group)))
         return replace(self, groups=tuple(sorted(found)))
 
+    def as_seen_by(self, relays: Collection[str]) -> Self:
+        """Splits the groups into what is known if only these roofs have relays, and the gateways have the tree.
 
-def draw_evening(mesh: Mesh, viewers: int, channels: int, uplink_mbps: float | None, seed: int) -> Evening:
-    """Viewers sit where the households are, and watch through their nearest gateway.
+        A tree says which of one roof's links share a channel. Only relays find out that different roofs do.
+        """
+        senders = {self.air.neighbours[a][b]: a for route in set(self.routes) for a, b in pairwise(route)}
+        parts: dict[tuple[int, str | None], list[int]] = defaultdict(list)
+        for number, group in enumerate(self.groups):
+            for link in filter(senders.__contains__, group):
+                parts[number, None if senders[link] in relays else senders[link]].append(link)
+        return replace(self, groups=tuple(sorted(set(map(tuple, parts.values())))))
 
-    The sample leaves out the share of `viewers` that sit at roofs which are cut off.
+
+def draw_evening(mesh: Mesh, crowd: Crowd, channels: int, uplink_mbps: float | None, seed: int) -> Evening:
+    """Each user goes through its nearest gateway.
+
+    The sample leaves out the share of the crowd that sits at roofs which are cut off.
     """
     rng = np.random.default_rng(seed)
     roofs = [roof for roof in mesh.roofs.values() if not roof.gateway]
@@ -102,11 +139,12 @@ def draw_evening(mesh: Mesh, viewers: int, channels: int, uplink_mbps: float | N
         raise UserError(
             "every roof of the map is a gateway, so no video crosses it. Name the real ones with --gateway."
         )
-    households = np.array([roof.households for roof in roofs])
-    viewers = ceil(viewers * mesh.connected_share)
-    moments = min(ceil(SAMPLE / viewers), MOST_MOMENTS)
+    households = np.array([crowd.seats.get(roof.name, 0) if crowd.seats else roof.households for roof in roofs])
+    counts = crowd.viewers, crowd.calls, crowd.downloads
+    activities = [each for each in Activity for _ in range(ceil(counts[each] * mesh.connected_share))]
+    moments = min(ceil(SAMPLE / activities.count(Activity.WATCHES)), ceil(2 * SAMPLE / len(activities)), MOST_MOMENTS)
     paths = paths_from_gateways(mesh)
-    seats = rng.choice(len(roofs), moments * viewers, p=households / households.sum())
+    seats = rng.choice(len(roofs), moments * len(activities), p=households / households.sum())
     routes = [tuple(paths[roofs[seat].name]) for seat in seats]
     mesh = _without_idle_leaves(plan_channels(mesh, channels), {roof for route in routes for roof in route})
     scenario = Scenario(
@@ -121,7 +159,7 @@ def draw_evening(mesh: Mesh, viewers: int, channels: int, uplink_mbps: float | N
         later[link].append(rival)
     conflicts = _ones_at(later, len(later))
     mbps = np.array([[link.mbps[0][1] for link in links(mesh, BREEZE, 1, rng)] for _ in range(moments)])
-    evening = Evening(air, conflicts + conflicts.T, 1000 * mbps, routes, 1000 * (uplink_mbps or inf))
+    evening = Evening(air, conflicts + conflicts.T, 1000 * mbps, routes, activities, 1000 * (uplink_mbps or inf))
     return evening.regrouped(np.ones(len(routes)))
 
 

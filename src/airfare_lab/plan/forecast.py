@@ -9,7 +9,7 @@ from itertools import accumulate
 import numpy as np
 
 from airfare_lab.generate.radio import Array
-from airfare_lab.plan.evening import Evening
+from airfare_lab.plan.evening import Activity, Evening
 from airfare_lab.plan.sharing import Optimum, Outcome, Sharing
 from airfare_lab.solvers import solver_threads
 
@@ -18,6 +18,7 @@ CANDIDATES = 3  # for each place in the list of upgrades
 LEAST_GAIN = 0.005  # points of quality; a smaller gain would be printed as 0
 ENOUGH_SEEN = 0.9  # No more relays are advised once they see this share of the congestion.
 REGROUPINGS = 2
+HUBS = 3  # relays besides the gateways, in the forecast for a few
 
 
 @dataclass(frozen=True)
@@ -32,7 +33,9 @@ class Forecast:
     evening: Evening
     unshaped: Outcome
     shaped: Outcome
-    airfare: Outcome
+    gateways_alone: Outcome
+    with_hubs: Outcome  # the first few of `relays`
+    airfare: Outcome  # with a relay on every roof
     upgraded: Outcome  # with all of `upgrades`
     upgrades: list[Upgrade]
     gateways: dict[str, float]  # each with the share of the links' congestion that it sees
@@ -45,15 +48,19 @@ def forecast(evening: Evening, cores: int = 1) -> Forecast:
     sharing = Sharing(evening)
     with solver_threads(cores) as pool:
         upgrades = _best_upgrades(evening, optimum, pool)
-    airfare = sharing.priced(optimum.prices)
+    gateways, relays = _first_relays(evening, _congestion(evening, optimum))
+    gateways_alone = sharing.partly_priced(evening.as_seen_by(gateways))
     return Forecast(
         evening,
         sharing.unshaped(),
         sharing.shaped(),
-        airfare,
+        gateways_alone,
+        sharing.partly_priced(evening.as_seen_by([*gateways, *[*relays][:HUBS]])) if relays else gateways_alone,
+        sharing.priced(optimum.prices),
         _under_airfare(_doubled(evening, [upgrade.link for upgrade in upgrades])),
         upgrades,
-        *_first_relays(evening, _congestion(evening, optimum)),
+        gateways,
+        relays,
         optimum.uplink_share,
     )
 
@@ -61,7 +68,7 @@ def forecast(evening: Evening, cores: int = 1) -> Forecast:
 def _solve(evening: Evening) -> tuple[Evening, Optimum]:
     """Each solution shows which links are busy, and so which further groups may be full."""
     for _ in range(REGROUPINGS):
-        evening = evening.regrouped(Sharing(evening).optimum().kbps)
+        evening = evening.regrouped(Sharing(evening).optimum().users_kbps)
     return evening, Sharing(evening).optimum()
 
 
@@ -78,7 +85,7 @@ def _doubled(evening: Evening, links: Sequence[int]) -> Evening:
 
 def _congestion(evening: Evening, optimum: Optimum) -> Array:
     """Each link's price times its traffic. That is also what a small rise in its capacity would gain."""
-    return evening.mean_by_link((optimum.link_prices * evening.kbps).ravel() * (evening.crossings @ optimum.kbps))
+    return evening.mean_by_link((optimum.link_prices * evening.kbps).ravel() * (evening.crossings @ optimum.users_kbps))
 
 
 def _best_upgrades(evening: Evening, optimum: Optimum, pool: ThreadPoolExecutor) -> list[Upgrade]:
@@ -86,7 +93,7 @@ def _best_upgrades(evening: Evening, optimum: Optimum, pool: ThreadPoolExecutor)
 
     An upgrade that gains nothing is kept if a later one does, as when two slow links are in a row.
     """
-    viewers = evening.mean_by_link(np.diff(evening.crossings.indptr))
+    viewers = evening.mean_by_link(np.diff(evening.crossings[:, evening.those_who(Activity.WATCHES)].indptr))
     upgrades: list[Upgrade] = []
     while len(upgrades) < LISTED:
         congestion = _congestion(evening, optimum)

@@ -14,6 +14,7 @@ from airfare_lab.generate.maps.parts import printable
 from airfare_lab.generate.mesh import Mesh, paths_from_gateways, roofs_out_of_reach
 from airfare_lab.generate.radio import Array
 from airfare_lab.plan.answer import Section, name_of, relay_marks
+from airfare_lab.plan.evening import Activity
 from airfare_lab.plan.forecast import Forecast
 
 SIZE, MARGIN = 1000, 40  # of the drawing, in its own units
@@ -93,8 +94,8 @@ def _links(mesh: Mesh, found: Forecast, places: dict[str, Array]) -> Iterator[st
 
 def _roofs(mesh: Mesh, found: Forecast, places: dict[str, Array]) -> Iterator[str]:
     seats = defaultdict(list)
-    for viewer, route in enumerate(found.evening.routes):
-        seats[route[-1]].append(viewer)
+    for viewer, user in enumerate(found.evening.those_who(Activity.WATCHES)):
+        seats[found.evening.routes[user][-1]].append(viewer)
     unshaped, managed, far = found.unshaped.qualities, found.airfare.qualities, set(roofs_out_of_reach(mesh))
     radius = np.clip(110 / len(mesh.roofs) ** 0.5, 1.8, 9)
     for roof in sorted(mesh.roofs.values(), key=lambda roof: (roof.gateway, roof.name in seats)):

@@ -8,26 +8,26 @@ from airfare_lab.audit.optimum import Problem, solve
 from airfare_lab.audit.run import CEILING, Run
 from airfare_lab.generate import Stated, read_map
 from airfare_lab.generate.valley import valley
-from airfare_lab.plan.evening import draw_evening
+from airfare_lab.plan.evening import Activity, Crowd, draw_evening
 from airfare_lab.plan.forecast import forecast
-from airfare_lab.plan.sharing import KBPS, LADDER, QUALITY, Outcome
+from airfare_lab.plan.sharing import LADDER, QUALITY, VIDEO_KBPS
 from airfare_lab.scenario import Scenario, Start
 from airfare_lab.simulator import simulate
 
 
-def one_still_moment(evening, routes):
+def one_still_moment(evening, routes, activities=None):
     kbps = np.array([[1000 * link.mbps[0][1] for link in evening.air.links]])
-    return replace(evening, kbps=kbps, routes=routes)
+    return replace(evening, kbps=kbps, routes=routes, activities=activities or [Activity.WATCHES] * len(routes))
 
 
 @pytest.fixture
 def forecast_for(tmp_path):
     """Each viewer's route is a word, with a letter for each roof. The gateway is g."""
 
-    def found(rows, routes, uplink_mbps=None):
+    def found(rows, routes, uplink_mbps=None, activities=None):
         (tmp_path / "map.csv").write_text("\n".join(["from,to,mbps,type,channel", *rows]))
-        evening = draw_evening(read_map(tmp_path / "map.csv", Stated(["g"])), 2000, 4, uplink_mbps, seed=1)
-        return forecast(one_still_moment(evening, [tuple(route) for route in routes]))
+        evening = draw_evening(read_map(tmp_path / "map.csv", Stated(["g"])), Crowd(2000), 4, uplink_mbps, seed=1)
+        return forecast(one_still_moment(evening, [tuple(route) for route in routes], activities))
 
     return found
 
@@ -68,6 +68,20 @@ def test_two_slow_links_in_a_row_gain_only_when_both_are_upgraded(forecast_for):
     assert [upgrade.gain for upgrade in found.upgrades] == pytest.approx(gains)
 
 
+def test_a_gateway_alone_protects_a_call_and_favours_films_on_a_link_that_a_download_fills(forecast_for):
+    activities = [Activity.WATCHES] * 4 + [Activity.CALLS, Activity.DOWNLOADS]
+    found = forecast_for(["g,a,16,cable,"], ["ga"] * 6, activities=activities)
+    assert (found.unshaped.whole_calls.tolist(), found.gateways_alone.whole_calls.tolist()) == ([0], [1])
+    assert found.gateways_alone.quality > found.unshaped.quality
+    assert 0 < found.gateways_alone.downloads_kbps[0] < found.unshaped.downloads_kbps[0]
+
+
+def test_a_gateway_alone_does_not_see_that_two_roofs_share_a_channel_and_a_hub_does(forecast_for):
+    rows, routes = ["g,a,20,radio,1", "a,b,20,radio,1", "a,c,20,radio,1"], ["gab", "gac", "gab"]
+    found = forecast_for(rows, routes, activities=[Activity.WATCHES, Activity.CALLS, Activity.DOWNLOADS])
+    assert [each.whole_calls[0] for each in (found.gateways_alone, found.with_hubs, found.airfare)] == [0, 1, 1]
+
+
 def test_a_full_uplink_is_the_bottleneck_and_no_link_is_advised(forecast_for):
     found = forecast_for(["g,a,100,cable", "g,b,100,cable"], ["ga", "gb"] * 5, uplink_mbps=11)
     assert (found.uplink_share, found.upgrades, found.airfare.quality) == (1, [], 70)
@@ -80,7 +94,7 @@ def test_the_first_relay_goes_where_viewers_part_and_none_goes_inside_a_gap(fore
 
 @pytest.fixture(scope="module")
 def village():
-    evening = draw_evening(valley(30, np.random.default_rng(3)), 40, 3, None, seed=3)
+    evening = draw_evening(valley(30, np.random.default_rng(3)), Crowd(40), 3, None, seed=3)
     return forecast(one_still_moment(evening, evening.routes[:40]))
 
 
@@ -89,7 +103,7 @@ def test_the_forecast_overloads_no_group_and_is_near_the_audits_optimum(village)
     airtime = replace(village.evening, groups=every_group).airtime
     for outcome in (village.unshaped, village.shaped, village.airfare):
         assert 0.9 < (airtime @ outcome.kbps).max() < CEILING + 1e-6
-    best = solve(Problem([KBPS] * 40, [np.log(QUALITY / QUALITY[0])] * 40, airtime, CEILING))
+    best = solve(Problem([VIDEO_KBPS] * 40, [np.log(QUALITY / QUALITY[0])] * 40, airtime, CEILING))
     assert village.airfare.quality == pytest.approx(QUALITY[best.layers].mean(), abs=0.5)
 
 
@@ -101,5 +115,5 @@ def test_the_forecast_is_within_a_point_of_simulated_relays(village):
         duration_s=40, relays=mesh.relays, links=mesh.links, hears=mesh.hears, ladders={"v": LADDER}, events=starts
     )
     streams = Run(scenario, simulate(scenario, 1)).streams.values()
-    simulated = Outcome(np.array([stream.kbps.at(39) for stream in streams]))
+    simulated = replace(village.airfare, kbps=np.array([stream.kbps.at(39) for stream in streams]))
     assert village.airfare.quality == pytest.approx(simulated.quality, abs=1)
