@@ -121,14 +121,6 @@ groups:
           summary: "The gate at {{ $labels.instance }} is not running, so no household is managed"
           description: Households are not slowed. Run `systemctl restart airfare-gate`.
 
-      - alert: HouseholdsUnmanaged
-        expr: airfare_unmanaged_households{reason!="waiting"} > 0
-        for: 10m
-        labels: {severity: info}
-        annotations:
-          summary: "Busy households behind {{ $labels.instance }} have no stream: {{ $labels.reason }}"
-          description: They are not slowed, but their airtime is not counted. `airfare doctor` names them.
-
       - alert: FileRefused
         expr: airfare_refused_files > 0
         for: 5m

@@ -7,7 +7,7 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
-from airfare.model.stream import TOKEN_KBPS, Borrowing, Match, Start, Stream
+from airfare.model.stream import Borrowing, Match, Start, Stream
 from airfare.protocol.allocation import joint
 from airfare.protocol.allocation.allocator import Allocator
 from airfare.protocol.relay import Relay
@@ -119,11 +119,11 @@ def test_a_mesh_that_is_too_large_for_a_pool_reaches_the_optimum(name, enlarge):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("name", HARD_MESHES)
-def test_a_mesh_with_a_gates_stream_reaches_the_optimum(name):
+def test_a_mesh_with_a_stream_of_1_kbps_reaches_the_optimum(name):
     scenario = HARD_MESHES[name]()
     simulation, first = Simulation(scenario), scenario.events[0]
     simulation.run_until(1)
-    household = Stream("household", first.to, ((TOKEN_KBPS, 1.0),), 0, match=Match(borrows=Borrowing.LAST))
+    household = Stream("household", first.to, ((1, 1.0),), 0, match=Match(borrows=Borrowing.LAST))
     assert ask(simulation, first.home, Start(household)).result == "ok"
     lines = [line for line in simulation.finish() if getattr(line, "stream", None) != household.name]
     assert Utility(Run(scenario, lines), cores=1).calm_share() > 0.95

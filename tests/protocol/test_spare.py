@@ -2,7 +2,7 @@
 
 import pytest
 
-from airfare.model.stream import TOKEN_KBPS, Borrowing, Match, Start, Stop, Stream
+from airfare.model.stream import Borrowing, Match, Start, Stop, Stream
 from airfare.protocol.ports import PathCosts
 from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import ask, link, mesh, wait
@@ -61,16 +61,6 @@ def test_what_a_home_may_lend_does_not_change_when_another_of_its_borrowers_star
     assert beside_it.lendable == alone.lendable == 0.94
 
 
-@pytest.mark.parametrize(("top_kbps", "part"), [(3200, 1), (8000, 0.5)], ids=["a call", "a backup"])
-def test_an_upload_takes_spare_airtime_from_a_download_only_if_it_may_want_it(top_kbps, part):
-    simulation, costs = watched(link("ab", 40))
-    start(simulation, "ab")
-    match = Match(source="10.64.7.0/24", destination="0.0.0.0/0", borrows=Borrowing.FIRST)
-    ask(simulation, "b", Start(Stream("upload", "a", ((TOKEN_KBPS, 1.0), (top_kbps, 50.0)), 0, match=match)))
-    wait(simulation, 8)
-    assert costs["ab"][0].spare == pytest.approx(part * (0.95 - (4000 + top_kbps) / 40_000), abs=0.03)
-
-
 def test_a_film_that_sends_less_than_its_grant_leaves_most_spare_airtime_to_another_homes_download():
     simulation, costs = watched(link("ab", 40), link("bc", 40))
     start(simulation, "ab", Borrowing.LAST)
@@ -80,16 +70,3 @@ def test_a_film_that_sends_less_than_its_grant_leaves_most_spare_airtime_to_anot
         wait(simulation, 4)
         assert costs["ab"][0].spare == pytest.approx(part * 0.75, abs=0.03)
         assert costs["cb"][0].spare > 0 and costs["ab"][0].spare + costs["cb"][0].spare <= 0.75
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both of a household's streams count as borrowers")
-def test_a_stream_that_replaces_another_leaves_other_homes_their_loans():
-    simulation, costs = watched(link("ab", 40), link("bc", 40))
-    spares = []
-    for name in "cb", "ab", "ab again":
-        ask(
-            simulation, name[0], Start(Stream(name, "b", ((TOKEN_KBPS, 50.0),), 0, match=Match(borrows=Borrowing.LAST)))
-        )
-        wait(simulation, 4)
-        spares.append(costs["cb"][0].spare)
-    assert spares[2] >= 0.95 * spares[1]

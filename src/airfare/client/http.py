@@ -34,7 +34,7 @@ from airfare.client.errors import (
 from airfare.client.feed import GrantFeed
 from airfare.client.follower import Follower
 from airfare.client.partings import PUT_OFF_S, Partings
-from airfare.model.gate import GateReport
+from airfare.model.gate import GateAnswer, GateReport
 from airfare.model.history import BusiestHour, Series, Worst
 from airfare.model.households import HouseholdAnswer, ListedHousehold
 from airfare.model.ladder import Kbps, Ladder
@@ -235,9 +235,9 @@ class Client:
     def _receipt(self, name: str) -> str | None:
         return self.followers[name].receipt if name in self.followers else None
 
-    async def report_gate(self, report: GateReport) -> Reply:
+    async def report_gate(self, report: GateReport) -> GateAnswer:
         """For `airfare gate`. It is not retried, since the next report replaces it."""
-        return await self._try("PUT", "/v1/gate", Reply, report)
+        return await self._try("PUT", "/v1/gate", GateAnswer, report)
 
     async def _open_websocket(self) -> aiohttp.ClientWebSocketResponse:
         timeout = aiohttp.ClientWSTimeout(ws_close=CLOSING_S)

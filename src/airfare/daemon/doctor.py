@@ -61,8 +61,7 @@ def examine(path: Path) -> Iterator[Finding]:
     yield from _gate(config)
     if isinstance(config.radio, LinuxSettings):
         pools = config.gate.households if config.gate else ()
-        downloaders = [pool.prefix for pool in pools if not pool.uploads_to]
-        yield from check_network(config.radio, downloaders, [pool.prefix for pool in pools if pool.uploads_to])
+        yield from check_network(config.radio, [pool.prefix for pool in pools if not pool.uploads_to])
     yield _clock()
     yield from map(_disk, config.data_dirs)
     yield from _daemon(config)
@@ -258,7 +257,9 @@ def _shaping(config: Config, status: RelayStatus) -> Iterator[Finding]:
 
 def _households(status: RelayStatus) -> Iterator[Finding]:
     if gate := status.gate:
-        mend = "They have a fair share of what grants leave. See docs/gate.md, under Unmanaged households."
+        mend = (
+            "They have a fair share of what grants leave, but no plans. See docs/gate.md, under When something fails."
+        )
         level, mend = (Level.WARN, mend) if gate.running else (Level.FAIL, "systemctl restart airfare-gate")
         yield from (Finding(level, "gate", fact, mend) for fact in gate.troubles())
 

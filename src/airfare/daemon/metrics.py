@@ -16,7 +16,7 @@ from airfare.daemon.settings import Settings
 from airfare.daemon.shell import Shell
 from airfare.daemon.slices import TURN_ITEMS
 from airfare.model.figures import LinkFigures, link_figures
-from airfare.model.gate import GateReport, GateStatus, Reason
+from airfare.model.gate import GateReport, GateStatus
 from airfare.model.households import SetbackKind
 from airfare.model.status import RelayStatus, SessionStatus, SettingsStatus
 from airfare.model.stream import Result, State
@@ -144,17 +144,9 @@ def _families(shell: Shell, status: RelayStatus, sums: _Sums) -> Iterator[Metric
 def _gate_metrics(gate: GateStatus | None) -> Iterator[Metric]:
     """They have no samples where no gate is meant to run."""
     report = gate.report if gate else GateReport()
-    counts = {reason.value: report.unmanaged.get(reason, 0) for reason in Reason if gate}
     running, managed = (gate.running, report.managed) if gate else (None, None)
     yield GaugeMetricFamily("airfare_gate_up", "1 while the gate reports to its relay", running)
-    yield GaugeMetricFamily("airfare_managed_households", "Households that have a running stream", managed)
-    yield _gauge("unmanaged_households", "Busy households that have no running stream", "reason", counts)
-    labels = "household", "reason", "relay"
-    named = GaugeMetricFamily("airfare_unmanaged_household", "1 for each of up to 50 of those", labels=labels)
-    for each in report.named:
-        if each.reason is not Reason.WAITING:
-            named.add_metric([each.household, each.reason.value, each.relay or ""], 1)
-    yield named
+    yield GaugeMetricFamily("airfare_managed_households", "Busy households that the gate shapes", managed)
 
 
 def _settings_metrics(status: SettingsStatus) -> Iterator[Metric]:

@@ -173,9 +173,7 @@ def _parse(config: Config, data: bytes, path: Path | None) -> Listing:
         listed = parse_listing(data, config.pools) if path else []
     except BadListing as error:
         raise ConfigError(f"{path}, {error}") from error
-    return Listing(
-        Households(listed, config.gate.dual_stacks if config.gate else ()), _digest(listed) if listed else ""
-    )
+    return Listing(Households(listed), _digest(listed) if listed else "")
 
 
 def without_a_restart(running: Config, wanted: Config) -> Config:

@@ -8,7 +8,6 @@ The class travels to the gate's queue in the packet's `tc_index`, which leaves i
 
 import socket
 import sys
-import time
 from collections.abc import Iterator
 from contextlib import suppress
 from ipaddress import IPv6Address, ip_network
@@ -35,7 +34,6 @@ from airfare.radio.linux.ebpf import (
 from airfare.radio.linux.kernel import Address
 from airfare.radio.linux.shaping import classes as relays
 
-LEASE_S = 3.0
 SMALL_BYTES = 128  # An acknowledgement or a probe is no longer than this, and a request for a page or a segment is.
 QUIC_PORT = 443
 MAX_PREFIXES = 100_000
@@ -85,8 +83,9 @@ class Classifier:
         for each in self._prefixes, self._households, self._links, self._strangers, self._settings:
             each.close()
 
-    def renew_lease(self) -> None:
-        self._settings.words[_EXPIRES_NS] = round((time.monotonic() + LEASE_S) * 1e9)
+    def renew_lease(self, until: float) -> None:
+        """Takes a time on the monotonic clock."""
+        self._settings.words[_EXPIRES_NS] = round(until * 1e9)
 
     def trust_marks(self, trusts: bool) -> None:
         """A stream can come from the mesh only if there is another relay. Until then a mark is a household's own."""

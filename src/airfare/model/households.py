@@ -8,7 +8,6 @@ from ipaddress import IPv4Address, IPv6Address, ip_network
 
 from msgspec import Struct
 
-from airfare.model.gate import DualStack
 from airfare.model.stream import Cause
 
 
@@ -53,8 +52,8 @@ class HouseholdAnswer(Struct, frozen=True):
 class Households:
     """Finds a listed household by address or by name. No two of them have an address in common."""
 
-    def __init__(self, listed: Sequence[ListedHousehold] = (), dual_stacks: Sequence[DualStack] = ()) -> None:
-        self.listed, self.dual_stacks = listed, dual_stacks
+    def __init__(self, listed: Sequence[ListedHousehold] = ()) -> None:
+        self.listed = listed
         self.by_prefix = {prefix: each for each in listed for prefix in each.prefixes}
         self._shapes = set(map(shape_of, self.by_prefix))
 

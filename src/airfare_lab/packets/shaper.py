@@ -18,7 +18,6 @@ from msgspec import Struct
 
 from airfare.gate.classifier import QUIC_PORT
 from airfare.model.marks import VOICE_MARK
-from airfare.radio.linux.shaping.ceilings import SMALL_BYTES
 from airfare_lab.packets.mesh import Mesh
 from airfare_lab.packets.script import Script, Sharing
 
@@ -28,6 +27,7 @@ MOST_DEPTH = 6  # HTB has eight levels, and the root and the households take two
 UNLIMITED_KBPS, LEAST_KBPS = 2_000_000, 8
 FRAME_BYTES = 1514
 FIFO = "tbf rate 10gbit burst 10000 limit 20000"  # TBF is the one FIFO that splits offloaded packets
+SMALL_BYTES = 300  # voice, DNS and acknowledgements
 ROOT, SMALL, BRANCHES, HOUSEHOLDS, BULK = 1, 2, 0x100, 0x400, 0x600  # classes
 REST_MS, RESTLESS_S, VIEWER_WEIGHT = 400, 20, 4  # a household that never rests is taken to be downloading
 

@@ -1,7 +1,6 @@
 """The tree of classes, against a model of one queue."""
 
 import asyncio
-from collections import Counter
 
 import pytest
 
@@ -14,13 +13,9 @@ from airfare.radio.linux.shaping.classes import (
     CATCH_UP_CHECKS,
     FILMS,
     FRAME_BYTES,
-    FRESH_LANES,
     GRANTED,
-    HOUSEHOLDS,
-    LANES,
     LAYERED_QUEUE_BYTES,
     LAYERED_QUEUE_S,
-    PLANS,
     POOLS,
     RESOLUTION,
     ROOT,
@@ -33,7 +28,6 @@ from airfare.radio.linux.shaping.classes import (
 from airfare.radio.linux.shaping.lending import Loan, Loans
 from airfare.radio.linux.shaping.limits import Limits
 from airfare.radio.linux.shaping.pace import Pace
-from airfare.radio.linux.shaping.rivals import Rivals
 
 FRAMING = 1242 / 1200  # of UDP over IPv4
 
@@ -93,10 +87,9 @@ def sure_of_together(rates):
 
 
 @pytest.mark.parametrize("layered_kbps", [1000, 7350, 16_000])
-def test_a_gates_streams_make_room_for_small_packets_and_other_traffic_within_the_pace(layered_kbps):
+def test_a_stream_leaves_room_for_small_packets_and_other_traffic_within_the_pace(layered_kbps):
     shapers = {
         STREAMS.start: Shaper(layered_kbps, layered=True),
-        HOUSEHOLDS.start: Shaper(19_000 - layered_kbps, False, Borrowing.LAST, "next", 1),
     }
     rates = rates_of(Pace(20_000, layered_kbps), shapers)
     assert rates[STREAMS.start] >= layered_kbps * FRAMING
@@ -204,47 +197,10 @@ def test_a_slow_streams_queue_holds_ten_frames(kbps):
 
 
 def test_a_player_that_rests_alone_in_its_pool_can_take_its_grant_back_at_once():
-    classes, number = Classes(), HOUSEHOLDS.start
+    classes, number = Classes(), STREAMS.start
     film = Shaper(6300, layered=False, borrows=Borrowing.FIRST, pool="farm")
     classes.change({number: film}, [number], Loans({number: Loan(ceiling_kbps=9000, expected_kbps=0)}))
     assert classes.tree[classes.tree[number].parent].ceiling_kbps >= film.kbps
-
-
-def turns_beside(others):
-    """Whether a download has a lane's turn, after each reading in which these classes have had so many percent."""
-    classes, sent, number = Classes(), Counter(), HOUSEHOLDS.start
-    shapers, rivals = {number: Shaper(6300, layered=False, borrows=Borrowing.LAST, pool="mill")}, Rivals(classes)
-    classes.set_plan(PLANS.start, 50_000, 1)
-    classes.change(shapers, [number], Loans())
-
-    def is_equal_after(percent):
-        sent[ROOT] += 100
-        for each in others:
-            sent.update(dict.fromkeys((each, classes.tree[each].parent), percent / len(others)))
-        rivals.note({each: sent[each] for each in rivals.watched()})
-        classes.change(shapers, [], Loans())
-        return classes.tree[number].quantum == classes.tree[LANES.start].quantum
-
-    return list(map(is_equal_after, (0, 80, 0, 80, 80, 10, 1)))
-
-
-@pytest.mark.parametrize("others", [LANES[3:4], LANES[:5], PLANS[:1]], ids=["one", "five", "one with a ceiling"])
-def test_a_download_has_a_lanes_turn_for_as_long_as_a_household_with_no_stream_downloads_beside_it(others):
-    assert turns_beside(others) == [False] * 4 + [True, True, False]
-
-
-def test_a_download_keeps_its_short_turn_beside_pages_and_calls():
-    assert not any(turns_beside([FRESH_LANES.start, SMALL]))
-
-
-def test_a_download_with_a_weight_under_1_has_a_shorter_turn_than_others():
-    classes, (light, usual) = Classes(), HOUSEHOLDS[:2]
-    shapers = {usual: Shaper(1000, False, Borrowing.LAST, "farm")}
-    classes.change(shapers, [usual], Loans())
-    classes.change(shapers | {light: Shaper(1000, False, Borrowing.LAST, "farm", weight=0.25)}, [light], Loans())
-    assert 4 * classes.tree[light].quantum == classes.tree[usual].quantum
-    classes.change(shapers, [light], Loans())
-    assert classes.tree[usual].quantum == FRAME_BYTES
 
 
 @pytest.mark.parametrize(("mac", "source"), [(b"camera", "fd64::2/128"), (b"", "None")], ids=["on the LAN", "routed"])
@@ -290,12 +246,3 @@ def test_a_senders_latest_address_keeps_its_grant_under_a_new_mac_address(is_bac
     for holder in b"camera", b"spare.":
         limits.note_entrances({old: "lan", new: "lan"}, {old: b"camera", new: holder})
     assert new in {str(flow.source[0]) for flow, rule in limits.plan().rules.items() if rule.number}
-
-
-def test_a_film_keeps_four_times_a_downloads_turn_beside_a_light_one():
-    kinds = (Borrowing.FIRST, 1), (Borrowing.LAST, 1), (Borrowing.LAST, 0.9)
-    shapers = {
-        HOUSEHOLDS[n]: Shaper(1000, False, kind, "farm", weight=weight) for n, (kind, weight) in enumerate(kinds)
-    }
-    film, download, _ = (tree_of(Pace(), shapers)[number].quantum for number in shapers)
-    assert film == 4 * download

@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 
 from airfare.model.stream import Borrowing
 from airfare.protocol.ports import GroupCost
-from airfare.radio.linux.shaping.classes import HOUSEHOLDS, Classes, Shaper
+from airfare.radio.linux.shaping.classes import STREAMS, Classes, Shaper
 from airfare.radio.linux.shaping.lending import LONE_START_SHARE, START_S, START_SHARE, Borrower, Lender, Loans, Use
 
 HUNGRY, RESTING = Use(1000, queued=True), Use(0, queued=False)
@@ -148,6 +148,6 @@ def test_no_grant_is_touched_and_no_group_is_lent_more_than_it_has(drawn, spare)
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/unequal-shares-behind-a-learned-limit.md")
 def test_no_offloaded_packet_outsizes_a_downloads_turn_on_a_radio_that_learns():
     classes = Classes()
-    classes.change({HOUSEHOLDS.start: Shaper(2000, False, LAST, "next", 1)}, [HOUSEHOLDS.start], Loans())
-    download = classes.tree[HOUSEHOLDS.start]
+    classes.change({STREAMS.start: Shaper(2000, False, LAST, "next", 1)}, [STREAMS.start], Loans())
+    download = classes.tree[STREAMS.start]
     assert download.leaf.splits_above_bytes < 2 * download.quantum

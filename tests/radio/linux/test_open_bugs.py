@@ -11,10 +11,9 @@ from airfare.radio.capacity.estimator import LENT_CUTS
 from airfare.radio.capacity.health import Strain
 from airfare.radio.capacity.pressure import Pressure
 from airfare.radio.linux.datapath.detour import lease_of
-from airfare.radio.linux.datapath.htb import ByteFifo
 from airfare.radio.linux.datapath.tracked import Tracked
 from airfare.radio.linux.loans import LoanSchedule
-from airfare.radio.linux.shaping.classes import OPEN, PLANS, STREAMS, Classes, Shaper, class_id
+from airfare.radio.linux.shaping.classes import OPEN, STREAMS, Classes, Shaper, class_id
 from airfare.radio.linux.shaping.lending import Lender, Loans, Use
 from airfare.radio.linux.shaping.throttle import Throttle
 from tests.gate.test_firewall import send_ten
@@ -34,14 +33,6 @@ def test_a_sender_of_600_byte_payloads_gets_its_whole_grant():
     classes = Classes()
     classes.change({STREAMS.start: Shaper(1000, layered=True)}, [STREAMS.start], Loans())
     assert classes.tree[STREAMS.start].kbps >= 1000 * 642 / 600
-
-
-@open_bug("HTB sends a whole offloaded packet in each turn")
-def test_a_listed_household_with_a_weight_under_1_sends_no_more_than_its_turn():
-    classes = Classes()
-    classes.set_plan(PLANS.start, 50_000, 0.25)
-    light = classes.tree[PLANS.start]
-    assert isinstance(light.leaf, ByteFifo) and light.leaf.splits_above_bytes < 2 * light.quantum
 
 
 @pytest.mark.realtime

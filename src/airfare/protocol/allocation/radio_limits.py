@@ -1,14 +1,12 @@
 """The limits that radios put on upper layers: a brake while a queue surges, and a ceiling at all times.
 
-A ceiling leaves room for headers and for traffic that has no grant. A gate's streams take turns with that traffic, so
-they do not count against it. Neither limit takes a base layer.
+A ceiling leaves room for headers and for traffic that has no grant. Neither limit takes a base layer.
 """
 
 from collections.abc import Iterable, Mapping
 
 from airfare.model.ladder import MAX_LAYERS
 from airfare.protocol.allocation.books import Group, Link, Path, paths_in
-from airfare.protocol.allocation.households import is_a_gates
 
 
 def is_over_ceiling(group: Group) -> bool:
@@ -32,8 +30,8 @@ def radio_limits(braking: Iterable[Link], over_ceiling: Iterable[Group]) -> dict
         limits |= layers
     for group in over_ceiling:
         costs = {link: _ceiling_cost(link) for link in group.links}
-        apps = [path for path in paths_in([group]) if path.ceiling and not is_a_gates(path)]
-        shares = {path: share for path in apps if (share := sum([costs.get(link, 0) for link in path.route.links]))}
+        paths = [path for path in paths_in([group]) if path.ceiling]
+        shares = {path: share for path in paths if (share := sum([costs.get(link, 0) for link in path.route.links]))}
         most = {path: limits.get(path, path.curve.top) for path in shares}
         asked = {path: max(min(_asked(path), most[path]), 1) for path in shares}
         layers = dict(asked)

@@ -9,7 +9,6 @@ from airfare.model.stream import Cause, GroupStatus, Learned, Why
 from airfare.protocol.allocation.books import Group, Link, Path, paths_in
 from airfare.protocol.allocation.constants import MAX_LENDING_GROUPS, MAX_REPORTED_GROUPS, SHARED_STEP, SPARE_STEP
 from airfare.protocol.allocation.facts import LinkLoad
-from airfare.protocol.allocation.households import is_a_modest_upload
 from airfare.protocol.constants import MAX_GROUP_BYTES, MAX_LOAD
 from airfare.protocol.encoding import LINK_BYTES
 from airfare.protocol.wire import GroupAir, to_log_scale
@@ -86,9 +85,8 @@ def _lending(group: Group) -> Lending:
     reserved: defaultdict[str, float] = defaultdict(float)
     for path in borrowers:
         reserved[path.facts.terms.home] += path.curve.kbps[path.kept] * path.route.shares[group]
-    eager = [path for path in borrowers if not is_a_modest_upload(path)]
     weights: Counter[str] = Counter()
-    for path in eager or borrowers:
+    for path in borrowers:
         weights[path.facts.terms.home] += SATED_WEIGHT if path.facts.is_sated else HUNGRY_WEIGHT
     is_alone = not group.links[0].facts.has_rivals  # The first hop of the same link may be a group by itself too.
     return Lending(

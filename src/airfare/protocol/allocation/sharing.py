@@ -18,7 +18,6 @@ from airfare.protocol.allocation import prices
 from airfare.protocol.allocation.books import Group, Path, Room, paths_in
 from airfare.protocol.allocation.crowd import foremost
 from airfare.protocol.allocation.draft import Draft, OverdueError
-from airfare.protocol.allocation.households import level_households
 from airfare.protocol.allocation.overloads import Orders
 from airfare.protocol.allocation.policy import Policy
 from airfare.protocol.allocation.pooling import Pooling
@@ -207,7 +206,6 @@ class Sharing:
                 distant = _too_far_to_cut(draft, orders)
                 with suppress(OverdueError):
                     self._share_out(draft)
-                level_households(draft)
                 for path, layers in distant.items():
                     if path.target < layers:
                         draft.move(path, layers)

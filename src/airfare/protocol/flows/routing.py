@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from msgspec import UNSET, UnsetType
 
-from airfare.model.stream import TOKEN_KBPS, DeadEnd
+from airfare.model.stream import DeadEnd
 from airfare.protocol.flows.messages import Open
 from airfare.protocol.ports import Handover, NextHop, RouteQuery
 from airfare.protocol.wire.packets import unpack
@@ -18,8 +18,7 @@ class Way(NamedTuple):
 
 def next_hop_of(opened: Open, relay: str, look_up: NextHop, max_hops: int) -> Way:
     terms, path = opened.terms, opened.path
-    needs_capacity = not (terms.borrows and terms.rates[0] <= TOKEN_KBPS)
-    next_hop = look_up(RouteQuery(terms.to, path[-1] if path else None, unpack(terms.packets), needs_capacity))
+    next_hop = look_up(RouteQuery(terms.to, path[-1] if path else None, unpack(terms.packets), needs_capacity=True))
     if isinstance(next_hop, Handover):
         return Way(relay, beyond=next_hop.way) if path else Way(None, DeadEnd.LOCAL)
     is_too_far = isinstance(next_hop, str) and len(path) >= max_hops

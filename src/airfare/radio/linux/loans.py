@@ -11,7 +11,6 @@ from collections.abc import Collection
 from airfare.radio.linux.datapath.meter import RateMeter
 from airfare.radio.linux.datapath.queue import Queue, sent_bytes
 from airfare.radio.linux.datapath.tracked import Tracked
-from airfare.radio.linux.shaping.classes import HOUSEHOLDS
 from airfare.radio.linux.shaping.lending import Borrower, Lender, Loans, Use
 from airfare.radio.linux.shaping.pace import HEADERS
 
@@ -49,11 +48,9 @@ class LoanSchedule:
         self._lend_at = now
 
     def loans(self) -> Loans:
-        """A gate's new stream cannot wait for its loan, since it may have only a token grant."""
         now, count = time.monotonic(), len(self._borrowers)
-        if changed := self._borrowers.take_changed():
-            has_new_household = any(each in HOUSEHOLDS and each not in self._loans.streams for each in changed)
-            gap_s = 0 if count <= FEW_BORROWERS or has_new_household else LEND_S_PER_STREAM * count
+        if self._borrowers.take_changed():
+            gap_s = 0 if count <= FEW_BORROWERS else LEND_S_PER_STREAM * count
             self._lend_at = min(self._lend_at, self._lent_at + gap_s)
         if now >= self._lend_at:
             self._loans, self._lent_at, self._lend_at = self._lender.lend(now, dict(self._borrowers)), now, math.inf

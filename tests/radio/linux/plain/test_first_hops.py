@@ -8,7 +8,7 @@ import tempfile
 import pytest
 
 from airfare.client import Sender
-from airfare.model.stream import TOKEN_KBPS, Borrowing, DeadEnd, Match, Result, State, Stream, Why
+from airfare.model.stream import DeadEnd, Result, State, Why
 from airfare.model.words import cause_words
 from tests.gate.test_fail_open import share_a_channel
 from tests.radio.linux.plain.chains import (
@@ -71,15 +71,13 @@ def test_a_lone_gateway_takes_a_tails_first_hop_from_its_capacity_file(roofs):
 
 
 @pytest.mark.parametrize("relays", ["Ab", "AbC"], ids=["a tail", "a gap"])
-def test_a_link_with_no_figure_takes_only_a_gates_streams_until_it_has_one(roofs, relays):
+def test_a_link_with_no_figure_takes_no_stream_until_it_has_one(roofs, relays):
     (figure := roofs.folder / "mbps").write_text("")
     chain(roofs, relays, f'capacity_file = "{figure}"')
     _, address = household(roofs, relays.lower(), 7)
     start_relays(roofs, relays)
-    match = Match(destination="10.64.7.0/24", borrows=Borrowing.LAST)
 
     async def story(client):
-        await start(client, Stream("household", address, ((TOKEN_KBPS, 1.0), (50_000, 90.0)), 0, match=match))
         for name, ladder in ("gigabit", ((1_000_000, 90.0),)), ("news", LADDER):
             refusal = await client.start(stream(name, address, ladder))
             assert (refusal.result, refusal.cause.dead_end) == (Result.REFUSED, DeadEnd.NO_CAPACITY)

@@ -10,7 +10,6 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from airfare.radio.linux.datapath.channel import Channel
-from airfare.radio.linux.datapath.elements import Element
 from airfare.radio.linux.datapath.meter import RateMeter
 from airfare.radio.linux.datapath.ruleset import Chain, NamedSet, Ruleset
 from airfare.radio.linux.datapath.table import Table
@@ -46,13 +45,6 @@ class Receivers:
             async with self._loading:
                 await self._load()
         return Received(await self._read("sent"), await self._read("sorted"))
-
-    async def read_set(self, name: str) -> list[Element]:
-        """One of the sets of the ruleset that sorts."""
-        try:
-            return await self._table.read(name) if self._table.is_loaded else []
-        except OSError:
-            return []
 
     async def _read(self, name: str) -> dict[bytes, float]:
         try:

@@ -10,7 +10,6 @@ import contextlib
 import logging
 import math
 import socket
-import struct
 import sys
 import zlib
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
@@ -29,10 +28,8 @@ from airfare.radio.linux.kernel import Address, primary_name
 from airfare.radio.linux.plain.link import FenceOrder, SentBytes
 from airfare.radio.linux.shaping.carried import Carried
 from airfare.radio.linux.shaping.classes import ROOT, Classes, Shaper
-from airfare.radio.linux.shaping.lanes import PLANNED, noting_plans, sets_of_noted_plans
 from airfare.radio.linux.shaping.lending import Loans
 from airfare.radio.linux.shaping.pace import UNPACED_KBPS, Pace, StreamKey
-from airfare.radio.linux.shaping.rivals import Rivals
 from airfare.radio.linux.shaping.rules import HEADERS
 from airfare.radio.linux.shaping.unclassed import LANDMARKS
 from airfare.radio.settings import MAX_PLAIN_LINKS
@@ -52,8 +49,6 @@ class _Fence:
         self.device = f"{DEVICE_PREFIX}{_number(link):08x}"
         self.classes = Classes()
         self.queue = Queue(self.device, self.classes.tree, LANDMARKS, channel)
-        self.rivals = Rivals(self.classes)
-        self.plans: set[int] = set()  # the classes of the listed households that have taken the link
         self._link = link
         self._shapers: dict[int, Shaper] = {}  # of the streams from here that may take the link
 
@@ -101,9 +96,6 @@ class Fencing:
                 self._on_change()
         self._carried = carried, crossings, film_classes
 
-    def rivals(self) -> list[tuple[Queue, Rivals]]:
-        return [(fence.queue, fence.rivals) for fence in self._fences.values()]
-
     async def sent_bytes(self) -> dict[str, SentBytes]:
         counts = {int.from_bytes(each.key, sys.byteorder): each.bytes for each in await self._read("sent")}
         before, self._offered = self._offered, {name: counts.get(_number(name), 0) for name in self._orders}
@@ -116,24 +108,6 @@ class Fencing:
 
     async def busy_addresses(self) -> list[Address]:
         return [ip_address(each.key) for version in HEADERS for each in await self._read(f"busy{version}")]
-
-    async def copy_plans(self, interfaces: Collection[Classes]) -> None:
-        """Gives each fence the classes of the listed households that are behind it, as their interfaces have them."""
-        by_number = {_number(name): fence for name, fence in self._fences.items()}
-        for each in await self._read(PLANNED) if by_number else ():
-            link, priority = struct.unpack("=II", each.key)
-            if link in by_number:
-                by_number[link].plans.add(priority & 0xFFFF)
-        for fence in by_number.values():
-            tree = fence.classes.tree
-            wanted = {number: each.tree[number] for each in interfaces for number in fence.plans if number in each.tree}
-            for number in fence.plans:
-                if number not in wanted:
-                    tree.pop(number, None)
-                elif tree.get(number) != wanted[number]:
-                    tree[number] = wanted[number]
-                    self._on_change()
-            fence.plans = set(wanted)
 
     async def write(
         self, shapers: Mapping[int, Shaper], changed: Collection[int], loans: Loans, paces: Sequence[Pace]
@@ -227,10 +201,8 @@ def _fencing_rules(
     sets = {"sent": NamedSet("typeof numgen inc mod 2; flags dynamic; timeout 60s; size 4096;")}
     for name in orders:
         counting = f"update @sent {{ numgen random mod 1 offset {_number(name)} counter }}"
-        noting = noting_plans(f"numgen random mod 1 offset {_number(name)}")
-        chains[_chain(name)] = Chain([counting, *([noting, diverting(devices[name])] if name in devices else [])])
+        chains[_chain(name)] = Chain([counting, *([diverting(devices[name])] if name in devices else [])])
     sets[LEASE] = lease_of(interfaces)
-    sets |= sets_of_noted_plans("typeof numgen inc mod 2 . meta priority")
     is_busy = first_bytes(BUSY_BYTES, over=True)
     for version, header in HEADERS.items():
         to, address = f"{header} daddr", f"type ipv{version}_addr"

@@ -4,19 +4,13 @@ from collections.abc import Sequence
 from operator import add, attrgetter, sub
 from typing import NamedTuple
 
-from airfare.model.stream import TOKEN_KBPS
 from airfare.protocol.ports import Crossing
 
 
-def is_household(borrows: bool, base_kbps: float) -> bool:
-    """Whether a stream is a gate's, which has no base layer to keep. Any other that borrows is called a film here."""
-    return borrows and base_kbps <= TOKEN_KBPS
-
-
 class Carried(NamedTuple):
-    """The streams on one link. The rates are whole, so that no rounding error builds up, and leave out a gate's."""
+    """The streams on one link. The rates are whole, so that no rounding error builds up."""
 
-    apps: int = 0  # the streams that are not a gate's
+    streams: int = 0
     reserved_kbps: int = 0  # by the streams that do not borrow, and by films' base layers
     upper_kbps: int = 0  # by films, above their base layers
     # A stream that is stalled or preempted sends nothing, so it must not hold anyone back. The rest leave those out.
@@ -57,7 +51,5 @@ def _carried(paths: Sequence[Crossing]) -> Carried:
         return NOTHING
     path = max(paths, key=attrgetter("kbps", "layers"))
     runs, kbps = path.layers > 0, round(path.kbps)
-    if is_household(path.borrows, path.base_kbps):
-        return Carried(borrowers=runs)
     upper_kbps = kbps - round(path.base_kbps) if path.borrows else 0
     return Carried(1, kbps - upper_kbps, upper_kbps, kbps * runs, runs and path.borrows, runs and not path.borrows)

@@ -17,10 +17,10 @@ from msgspec.structs import astuple
 from airfare.radio.linux.datapath.elements import Element
 from airfare.radio.linux.datapath.htb import MAJOR
 from airfare.radio.linux.datapath.ruleset import Chain, NamedSet, Ruleset
-from airfare.radio.linux.shaping.classes import FRESH_LANES, LANES, PASSING_LANES, PLANS, class_span
+from airfare.radio.linux.shaping.classes import FRESH_LANES, LANES, class_span
 from airfare.radio.linux.shaping.pace import LaneCounts
 from airfare.radio.linux.shaping.rules import HOOK_PRIORITY
-from airfare.radio.linux.shaping.tickets import PASSING_TICKETS, TICKETS, ticket_span
+from airfare.radio.linux.shaping.tickets import TICKETS, ticket_span
 from airfare.radio.linux.shaping.tiers import SLOWER_TIERS, tier_mask
 
 HELD = "held_lanes"
@@ -30,12 +30,8 @@ REST_MS = 2000  # A household that has been silent for this long is fresh when i
 FRESH_MS = 1500  # and stays so for this long.
 MAX_ELEMENTS = 65_535
 
-PLANNED = "planned"
-PLAN_NOTED_MS, PLAN_AGAIN_MS = 600, 3000  # A plan's class is noted for one reading, and again in case that was missed.
-LISTED = "listed"  # a chain that `plans` fills
-NOTING_RESTS = "meta priority != @drawing update @fresh { meta priority }", "update @drawing { meta priority }"
 
-_KINDS = FRESH_LANES, LANES, PASSING_LANES  # in the order of `LaneCounts`
+_KINDS = FRESH_LANES, LANES  # in the order of `LaneCounts`
 
 
 def grown(counts: LaneCounts, held: Iterable[Element]) -> LaneCounts:
@@ -51,19 +47,16 @@ def grown(counts: LaneCounts, held: Iterable[Element]) -> LaneCounts:
 @lru_cache(maxsize=1)
 def lane_rules(counts: LaneCounts) -> Ruleset:
     ticketed = [
-        f"meta priority {ticket_span(PASSING_TICKETS)} goto passing",
         f"meta priority != {ticket_span(TICKETS)} accept",
-        f"jump {LISTED}",
-        *NOTING_RESTS,
+        "meta priority != @drawing update @fresh { meta priority }",
+        "update @drawing { meta priority }",
         "meta priority @fresh goto fresh",
         "goto steady",
     ]
     chains = {
         "ticketed": Chain(ticketed, f"postrouting priority {HOOK_PRIORITY + 4}"),
-        LISTED: Chain([]),
         **_dealing("fresh", FRESH_LANES[: counts.fresh]),
         **_dealing("steady", LANES[: counts.steady]),
-        **_dealing("passing", PASSING_LANES[: counts.passing]),
     }
     drawing, fresh = (fleeting_set("type classid", timeout_ms) for timeout_ms in (REST_MS, FRESH_MS))
     by_hash = fleeting_set("typeof numgen inc mod 2", HOLD_MS)  # any 32-bit integer
@@ -71,30 +64,16 @@ def lane_rules(counts: LaneCounts) -> Ruleset:
 
 
 def tier_rules(tiers: Mapping[bytes, int]) -> Ruleset:
-    """Moves the packets for these MAC addresses to their tiers' lanes. It is a part of the table of `Receivers`.
-
-    A listed household has only one class. So its address is noted now and then, and the relay moves the class itself.
-    """
+    """Moves the packets for these MAC addresses to their tiers' lanes. It is a part of the table of `Receivers`."""
     verdicts = {mac.hex(":"): f"goto tier{tier}" for mac, tier in tiers.items()}
     lanes = class_span(range(FRESH_LANES.start, LANES.stop))
     chains = {
         f"tier{n}": Chain([f"meta priority {lanes} meta priority set meta priority ^ 0:{tier_mask(n):x}"])
         for n in SLOWER_TIERS
     }
-    sorting = f"meta priority {class_span(range(FRESH_LANES.start, PLANS.stop))} ether daddr vmap @sorted"
-    chains["sorting"] = Chain([noting_plans("ether daddr"), sorting])
+    chains["sorting"] = Chain([f"meta priority {lanes} ether daddr vmap @sorted"])
     sets = {"sorted": NamedSet("type ether_addr : verdict; counter;", verdicts)}
-    return Ruleset(chains, sets | sets_of_noted_plans("type ether_addr . classid"))
-
-
-def noting_plans(way: str) -> str:
-    """The rule that tells the relay which way each listed household's class takes, by the set `PLANNED`."""
-    key = f"{way} . meta priority"
-    return f"meta priority {class_span(PLANS)} {key} != @noted add @noted {{ {key} }} add @{PLANNED} {{ {key} }}"
-
-
-def sets_of_noted_plans(key_type: str) -> dict[str, NamedSet]:
-    return {PLANNED: fleeting_set(key_type, PLAN_NOTED_MS), "noted": fleeting_set(key_type, PLAN_AGAIN_MS)}
+    return Ruleset(chains, sets)
 
 
 def _dealing(name: str, lanes: range) -> dict[str, Chain]:

@@ -11,7 +11,6 @@ from airfare.model.marks import DEMOTED_MARKS, FILM_MARK
 from airfare.radio.linux.datapath.ruleset import MESH, Chain, NamedSet, Ruleset
 from airfare.radio.linux.datapath.table import LEASE_MS
 from airfare.radio.linux.shaping.classes import (
-    HOUSEHOLDS,
     OPEN,
     SMALL,
     STREAMS,
@@ -19,7 +18,7 @@ from airfare.radio.linux.shaping.classes import (
     class_span,
 )
 from airfare.radio.linux.shaping.rules import HOOK_PRIORITY, either_header
-from airfare.radio.linux.shaping.tickets import PASSING_TICKETS, TICKETS, ticket_span
+from airfare.radio.linux.shaping.tickets import TICKETS, ticket_span
 
 TABLE = "inet airfare_lease"
 RENEW_S = 0.9  # So the lease runs out 3.1 to 4 s after the relay has stopped, and a stream stalls within 3 s.
@@ -29,7 +28,7 @@ LEASE = NamedSet(f"type nf_proto; flags timeout; timeout {LEASE_MS}ms;", {"ipv4"
 
 
 def lease_rules(interfaces: Iterable[str]) -> Ruleset:
-    freed = ticket_span(TICKETS), ticket_span(PASSING_TICKETS), class_span(HOUSEHOLDS), class_id(SMALL)
+    freed = ticket_span(TICKETS), class_id(SMALL)
     rules = [f"meta nfproto @{SET} accept", f"oifname != {MESH} accept"]
     rules += [f"meta priority {classes} meta priority set {class_id(OPEN)}" for classes in freed]
     for mark in FILM_MARK, DEMOTED_MARKS[FILM_MARK]:

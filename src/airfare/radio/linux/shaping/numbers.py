@@ -9,7 +9,7 @@ from collections.abc import Callable, Collection, Mapping
 from itertools import cycle
 
 from airfare.model.stream import MAX_STREAMS
-from airfare.radio.linux.shaping.classes import HOUSEHOLDS, ROOT, STREAMS, Shaper
+from airfare.radio.linux.shaping.classes import ROOT, STREAMS, Shaper
 
 FEW_CLASSES = 256  # among which a class is simply deleted
 RESTING = 64  # spare classes. A number waits behind these, so that no packet that is still in it joins another stream
@@ -19,8 +19,8 @@ class ClassNumbers:
     def __init__(self, in_use: Collection[int]) -> None:
         self.spare: set[int] = set()
         self._in_use = in_use
-        self._queues: defaultdict[tuple[bool, str | None], deque[int]] = defaultdict(deque)  # by kind and pool
-        self._fresh = {False: cycle(STREAMS), True: cycle(HOUSEHOLDS)}  # They go round, for the same reason.
+        self._queues: defaultdict[str | None, deque[int]] = defaultdict(deque)  # by pool
+        self._fresh = cycle(STREAMS)  # They go round, for the same reason.
         self._inherited: defaultdict[int, dict[int, None]] = defaultdict(dict)  # and not yet taken, by their parents
         self._pool_of: Callable[[str | None], int] = lambda _: ROOT
 
@@ -37,16 +37,16 @@ class ClassNumbers:
             self._inherited[parents[number]][number] = None
         return numbers
 
-    def take(self, shaper: Shaper, is_a_households: bool) -> int:
-        if not is_a_households and (inherited := self._inherited[self._pool_of(shaper.pool)]):
+    def take(self, shaper: Shaper) -> int:
+        if inherited := self._inherited[self._pool_of(shaper.pool)]:
             return inherited.popitem()[0]
-        queue = self._queues[is_a_households, shaper.pool]
+        queue = self._queues[shaper.pool]
         if len(self._in_use) + len(self.spare) >= MAX_STREAMS:  # Fresh numbers could run out, so any spare will do.
-            queue = max((each for (kind, _), each in self._queues.items() if kind == is_a_households), key=len)
+            queue = max(self._queues.values(), key=len)
         elif len(queue) <= RESTING:
             queue = deque()
         if not queue:
-            number = next(n for n in self._fresh[is_a_households] if n not in self._in_use and n not in self.spare)
+            number = next(n for n in self._fresh if n not in self._in_use and n not in self.spare)
             for inherited in self._inherited.values():  # The queue makes it again, under its new parent.
                 inherited.pop(number, None)
             return number
@@ -57,4 +57,4 @@ class ClassNumbers:
         """A layered stream's class is deleted, which empties its long queue."""
         if len(self._in_use) > FEW_CLASSES and not shaper.layered:
             self.spare.add(number)
-            self._queues[number in HOUSEHOLDS, shaper.pool].append(number)
+            self._queues[shaper.pool].append(number)

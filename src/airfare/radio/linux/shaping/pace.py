@@ -33,11 +33,10 @@ class LaneCounts(Struct, frozen=True):
 
     fresh: int = 16
     steady: int = 32
-    passing: int = 8
 
 
 class Pace(Struct, frozen=True):
-    """How fast an interface sends, and what the streams that leave by it have reserved. A gate's are not counted."""
+    """How fast an interface sends, and what the streams that leave by it have reserved."""
 
     kbps: float = UNPACED_KBPS
     reserved_kbps: float = 0  # by the streams that do not borrow, and by films' base layers
@@ -46,8 +45,6 @@ class Pace(Struct, frozen=True):
     ungranted_kbps: float = math.inf  # the most for traffic with no grant, while it is throttled
     lanes: LaneCounts = LaneCounts()
     tiers: Mapping[int, float] = {}  # the most for such traffic in each tier of slower links that it has ever had
-    has_rivals: bool = False  # Households with no stream are taking much of what is sent (see `rivals`).
-    has_light_download: bool = False  # One from here has a weight under 1.
     splits_above_bytes: int = SEGMENT_ABOVE_BYTES  # A borrower's offloaded packets are split if they are larger.
 
     def carrying(
@@ -69,14 +66,9 @@ class Pace(Struct, frozen=True):
         return self.spare_percent, self.kept_percent, self.passing_kbps()
 
     @property
-    def stream_terms(self) -> tuple[int, int, bool, bool]:
+    def stream_terms(self) -> tuple[int, int]:
         """All that the classes of the streams from here depend on."""
-        return self.kept_percent, self.splits_above_bytes, self.has_rivals, self.has_light_download
-
-    @property
-    def has_long_turns(self) -> bool:
-        """Whether the downloads from here have as long a turn as films and lanes."""
-        return self.has_rivals or self.has_light_download
+        return self.kept_percent, self.splits_above_bytes
 
     @property
     def spare_percent(self) -> int:

@@ -1,0 +1,53 @@
+"""Holds households to their plans at a relay that has no `gate` table, by running a gate in the relay's own process."""
+
+import asyncio
+import logging
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, closing, suppress
+
+from airfare.daemon.config import ConfigError
+from airfare.daemon.gate import REREAD_S, Setup, run_until_changed
+from airfare.daemon.settings import Settings
+from airfare.gate.settings import GateSettings
+from airfare.history.recorder import Recorder
+from airfare.radio.settings import LinuxSettings
+
+RETRY_S = 10.0
+EQUAL_TURNS = GateSettings(download_weight=1)  # Only a `gate` table asks for films to be favoured.
+
+log = logging.getLogger(__name__)
+
+
+def setup_for_plans(settings: Settings) -> Setup | None:
+    config, radio = settings.config, settings.config.radio
+    if config.gate or not isinstance(radio, LinuxSettings) or radio.observe_only or not settings.households.listed:
+        return None
+    return Setup(EQUAL_TURNS, radio, config.api.url, settings.tokens.full, config.history, config.history_file)
+
+
+@asynccontextmanager
+async def holding_plans(settings: Settings) -> AsyncIterator[None]:
+    task = asyncio.create_task(_hold_plans(settings))
+    task.add_done_callback(lambda _: task.cancelled() or task.result())  # A bug ends the daemon.
+    try:
+        yield
+    finally:
+        task.cancel()
+        with suppress(asyncio.CancelledError):
+            await task
+
+
+async def _hold_plans(settings: Settings) -> None:
+    async def next_setup(old: Setup | None) -> Setup | None:
+        while (new := setup_for_plans(settings)) == old:
+            await asyncio.sleep(REREAD_S)
+        return new
+
+    while True:
+        if setup := await next_setup(None):
+            try:
+                with closing(Recorder(setup.history_file, setup.history)) as recorder:
+                    await run_until_changed(setup, next_setup, recorder, is_lazy=True)
+            except ConfigError as error:
+                log.error("no household is held to its plan: %s", error)
+                await asyncio.sleep(RETRY_S)
