@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from airfare.model.stream import Match, Result, Stream
+from airfare.model.stream import Match, Result, State, Stream
 from airfare.model.summary import Contact, Plain
 from airfare_lab.packets.rooftop import AIRFARE
 from tests.gate.test_fail_open import GATE, report
@@ -23,7 +23,7 @@ from tests.gate.test_shares import download
 from tests.operator_tools import TOOLS, needs_tools
 from tests.radio.linux.plain.chains import chain, household, start_relays
 from tests.radio.linux.plain.test_mixed_mesh import block
-from tests.radio.linux.roofs import PATIENCE_S
+from tests.radio.linux.roofs import LADDER, PATIENCE_S, at_the_top, start
 from tests.radio.linux.traffic import until
 
 pytestmark = pytest.mark.realtime
@@ -58,15 +58,13 @@ async def why(*arguments, status=0):
 def test_why_gives_a_households_rate_its_bottleneck_and_its_last_refusal_or_stall(roofs, begin):
     async def story(client):
         begin(7), begin(8)
-        await until(lambda: report(roofs)["managed"] == 2, "their streams", PATIENCE_S)
+        await until(lambda: report(roofs)["managed"] == 2, "their classes", PATIENCE_S)
         await asyncio.sleep(8)
         mill, farm, unlisted, cut_off = await asyncio.gather(*map(why, ("muhle", "10.64.8.2", "10.64.9.2", "low")))
         assert mill.startswith(f"{MILL} (10.64.7.0/24) is being sent")
         assert "limited by its plan's ceiling of 5 Mbps; it has had no refusal or stall" in mill
-        assert re.match(
-            r"Hill Farm \S+ is being sent 1[2-5]\S* Mbps from a, .* the hop b > c.*\nIts path is a > b > c", farm
-        )
-        assert unlisted.startswith("10.64.9.0/24 is being sent nothing from a, and has no stream")
+        assert re.match(r"Hill Farm \S+ is being sent 1[2-5]\S* Mbps from a, and its bottleneck is ", farm)
+        assert unlisted.startswith("10.64.9.0/24 is being sent nothing from a, and ")
         assert "has no stream, because relay a has no route" in cut_off
         assert "2 households match" in await why("farm", status=1)
         assert "is not a stream of this relay, or an address" in await why("Château", status=1)
@@ -75,10 +73,12 @@ def test_why_gives_a_households_rate_its_bottleneck_and_its_last_refusal_or_stal
         assert (await client.start(TOO_LARGE)).result is Result.REFUSED
         refusal = re.search(r"its last refusal was (\d+) s ago: the base layers do not all fit", await why("Hill Farm"))
         assert refusal and int(refusal[1]) <= math.ceil(time.time() - asked_at)
-        roofs["c"].relay.send_signal(signal.SIGSTOP)
-        await until(lambda: report(roofs)["managed"] == 0, "the stall", PATIENCE_S)
-        roofs["c"].relay.send_signal(signal.SIGCONT)
-        await until(lambda: report(roofs)["managed"] == 2, "the recovery", PATIENCE_S)
+        async with at_the_top(client, "news", "10.64.8.2") as sender:
+            assert "Its path is a > b > c" in await why("Hill Farm")
+            roofs["c"].relay.send_signal(signal.SIGSTOP)
+            await until(lambda: sender.grant.state is State.STALLED, "the stall", PATIENCE_S)
+            roofs["c"].relay.send_signal(signal.SIGCONT)
+            await until(lambda: sender.grant.state is State.ACTIVE, "the recovery", PATIENCE_S)
         assert re.search(r"its last stall was \d+ s ago, for \d+ s: .* the hop b > c", await why("Hill Farm"))
         assert json.loads(await why("10.64.8.0/24", "--json"))["setback"]["kind"] == "stall"
         assert "airfare_meter" not in roofs["a"].namespace.run("nft list tables")
@@ -130,7 +130,8 @@ def test_why_says_where_the_guarantee_ends_and_the_summary_marks_the_gap_and_the
     start_relays(roofs, "AbCd")
     roofs["a"].start_gate()
 
-    async def story(_):
+    async def story(client):
+        await start(client, Stream("film", end[1], LADDER, time.time(), match=Match("tcp")))
         download(roofs, roofs["a"].namespace, *end)
         await until(lambda: '"tail":"via' in roofs.get("a", "/v1/streams"), "its stream", PATIENCE_S)
         assert "a > c, with no relay and no guarantee from a to c or beyond c (via" in await why("10.64.7.2")
@@ -167,6 +168,7 @@ def test_in_a_real_prometheus_every_panel_has_data_every_alert_has_its_metrics_a
         return {alert["labels"]["alertname"] for alert in prometheus("alerts")["alerts"]}
 
     async def story(client):
+        await start(client, Stream("show", "10.64.7.2", LADDER, time.time(), match=Match("tcp")))
         begin(7), await client.start(TOO_LARGE)
         await until(lambda: "airfare_household_delivered_kbps{" in roofs.get("a", "/metrics"), "a rate", PATIENCE_S)
         await asyncio.sleep(20)

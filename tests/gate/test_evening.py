@@ -8,7 +8,7 @@ import time
 import pytest
 
 from airfare.client import Client, Sender
-from airfare.model.stream import Borrowing, Match, Result, State, Stream
+from airfare.model.stream import Borrowing, Match, Result, Stream
 from airfare.radio.linux.shaping.classes import class_id
 from airfare_lab.packets.mesh import Mesh
 from airfare_lab.packets.receivers import Call
@@ -34,9 +34,15 @@ SLOW_SECOND_HOP = (Trunk(("town", "ridge"), 50), Trunk(("ridge", "dale"), 6))
 CALL_S = 0.15
 
 
-async def gate_grants(client):
-    sessions = [session for session in await client.sessions() if session.grant.state is not State.STOPPED]
-    return [session.grant.kbps for session in sessions if session.stream.name.startswith("gate ")]
+async def shaped_households(client):
+    return (await client.status()).gate.report.managed
+
+
+async def fill_the_link(downloads, kbps):
+    async def it_is_full():
+        return sum(await asyncio.gather(*(each.kbps(2) for each in downloads))) > 0.85 * kbps
+
+    await eventually(it_is_full, "the downloads to fill the link")
 
 
 async def eventually(check, what):
@@ -59,17 +65,14 @@ async def evening(mesh, stack, client):
         flow = Download(mesh.internet, household.namespace, household.address, port)
         return stack.enter_context(contextlib.closing(flow))
 
-    async def each_download_gets_its_grant():
-        grants = await gate_grants(client)
+    async def each_download_gets_its_share():
         received = await asyncio.gather(*(each.kbps(2) for each in downloads))
-        print(f"granted {grants}, received {received}")
-        if len(grants) != len(downloads) or min(received) < 0.9 * max(grants):
-            return False
+        print(f"received {received}")
         return received == pytest.approx([(0.95 * LINK_MBPS * 1000 - LADDER[-1][0]) / len(downloads)] * 4, rel=0.1)
 
     async def the_link_is_full():
         received = await asyncio.gather(*(each.kbps() for each in downloads))
-        return len(await gate_grants(client)) == len(downloads) and sum(received) > 0.85 * LINK_MBPS * 1000
+        return await shaped_households(client) == len(downloads) and sum(received) > 0.85 * LINK_MBPS * 1000
 
     async def the_call_is_prompt():
         since = time.time()
@@ -78,8 +81,8 @@ async def evening(mesh, stack, client):
         print(f"the call's worst delay is {max(delays):.3f} s")
         return max(delays) < 0.05
 
-    async def the_gates_streams_have_stopped():
-        return not await gate_grants(client)
+    async def the_gate_is_missed():
+        return not (await client.status()).gate.running
 
     viewer, *others = mesh.households
     downloads = [download(household) for household in others]
@@ -91,7 +94,7 @@ async def evening(mesh, stack, client):
         await until(lambda: sender.grant.kbps == LADDER[-1][0], "the film's top layer")
         watching = download(viewer, FILM_PORT)
         await watching.settles_at(LADDER[-1][0])
-        await eventually(each_download_gets_its_grant, "each download to get its grant, and its share of the rest")
+        await eventually(each_download_gets_its_share, "each download to get its share of the rest")
         call = Call(mesh.internet, others[0].namespace, others[0].address)
         talking = asyncio.create_task(call.talk())
         await eventually(the_call_is_prompt, "a call to pass its own household's download")
@@ -107,7 +110,7 @@ async def evening(mesh, stack, client):
             assert sum(rest) >= 0.9 * (0.95 * LINK_MBPS * 1000 - LADDER[-1][0])
             if is_gated:
                 mesh.gateways[0].gate.kill()
-                await eventually(the_gates_streams_have_stopped, "the relay to stop a dead gate's streams")
+                await eventually(the_gate_is_missed, "the relay to miss its gate")
 
 
 def play(tmp_path, script, story):
@@ -129,7 +132,6 @@ def test_a_film_and_a_call_are_protected_beside_four_downloads_that_never_ask_ev
 
 
 def second_hop_filled_by(kbps):
-    """Equal households get equal layers, so only some capacities can be over 90% reserved."""
     return SLOW_SECOND_HOP[0], Trunk(("ridge", "dale"), round(kbps / 905, 3))
 
 
@@ -138,16 +140,13 @@ def delays_of_a_call(tmp_path, trunks, at_their_start=False):
     delays = []
 
     async def story(mesh, stack, client):
-        async def the_link_is_reserved():
-            return sum(await gate_grants(client)) > 0.9 * 1000 * trunks[-1].mbps
-
         if at_their_start and trunks is SLOW_SECOND_HOP:  # A call must not depend on how short the lanes' queues are.
             deep = (f"qdisc replace dev to-dale parent {class_id(lane)} pfifo limit 1000" for lane in FIRST_LANES)
             mesh.rooftops["ridge"].namespace.feed("tc -batch -", deep)
-        for each in mesh.households:
-            stack.enter_context(contextlib.closing(Download(mesh.internet, each.namespace, each.address, FILE_PORT)))
+        flows = (Download(mesh.internet, each.namespace, each.address, FILE_PORT) for each in mesh.households)
+        downloads = [stack.enter_context(contextlib.closing(each)) for each in flows]
         if not at_their_start:
-            await eventually(the_link_is_reserved, "the downloads to reserve the link")
+            await fill_the_link(downloads, 1000 * trunks[-1].mbps)
             await asyncio.sleep(20)  # for the gate to see that they are downloads, and the queues to drain
         call = Call(mesh.internet, mesh.households[0].namespace, mesh.households[0].address)
         talking, since = asyncio.create_task(call.talk()), time.time()
@@ -166,7 +165,7 @@ def test_a_call_does_not_wait_behind_downloads_at_the_gateway(tmp_path):
     assert delays[len(delays) * 9 // 10] < CALL_S
 
 
-def test_a_call_does_not_wait_behind_downloads_that_have_reserved_a_slow_link(tmp_path):
+def test_a_call_does_not_wait_behind_downloads_that_have_filled_a_slow_link(tmp_path):
     delays = delays_of_a_call(tmp_path, second_hop_filled_by(4 * 1250))
     assert delays[len(delays) * 9 // 10] < CALL_S
 
@@ -185,20 +184,17 @@ def test_upper_layers_do_not_wait_behind_downloads_at_a_later_relay(tmp_path, la
     trunks = second_hop_filled_by(1200 + 4 * 1000)
 
     async def story(mesh, stack, client):
-        async def the_link_is_reserved():
-            return sum(await gate_grants(client)) > 0.9 * 1000 * trunks[-1].mbps - 1200
-
         town, dale = mesh.gateways[0], mesh.rooftops["dale"]
         async with Sender(client, "news") as sender:
             await start(sender, Stream("news", dale.v4, ladder, time.time(), weight=100, port=5004))
             await until(lambda: sender.grant.kbps == 1200, "the top layer")
             ends = [(mesh.internet, each.namespace, each.address) for each in mesh.households]
-            for each in *ends, (town.namespace, dale.namespace, dale.v4):
-                stack.enter_context(contextlib.closing(Download(*each, FILE_PORT, b"cubic")))
+            ends.append((town.namespace, dale.namespace, dale.v4))
+            downloads = [stack.enter_context(contextlib.closing(Download(*each, FILE_PORT, b"cubic"))) for each in ends]
             news = stack.enter_context(contextlib.closing(Traffic(town.namespace, dale.namespace, dale.v4, 5004)))
             # If it made up for a pause of this process, it would exceed its grant, and wait in its own queue.
             playing = asyncio.create_task(news.play(ladder, lambda: sender.grant.kbps, catch_up_s=0.02))
-            await eventually(the_link_is_reserved, "the downloads to reserve the link")
+            await fill_the_link(downloads, 1000 * trunks[-1].mbps - 1200)
             await asyncio.sleep(20)  # for TCP to fill the queue
             first, packets = news.sent[layers - 1], 5 * 1200 / layers * 125 / PAYLOAD_BYTES
             await until(lambda: news.sent[layers - 1] >= first + packets, "5 s of the top layer")
@@ -262,7 +258,7 @@ def test_a_film_keeps_its_base_layer_at_a_later_relay_beside_other_films_downloa
             for each in mesh.households[:5]:
                 download(each, FILE_PORT)
             flooding = asyncio.create_task(flood_with_small_packets(mesh))
-            await asyncio.sleep(20)  # for the downloads to have streams, and to fill the queue
+            await asyncio.sleep(20)  # for the gate to see that they are downloads, and for them to fill the queue
             await eventually(it_has_its_base_layer, "the film to have its base layer")
             flooding.cancel()
 

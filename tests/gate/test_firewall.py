@@ -1,7 +1,6 @@
 """The operator's own firewall and queues, beside a relay's and a gate's rules in a real kernel."""
 
 import re
-import time
 from ipaddress import ip_network
 from itertools import product
 
@@ -9,7 +8,7 @@ import pytest
 
 from airfare.radio.linux import enforcer as enforcer_module
 from airfare.radio.linux.shaping.classes import OPEN, STREAMS, UNCLASSED, UNGRANTED, class_id
-from airfare.radio.linux.shaping.lanes import REST_MS
+from tests.gate.test_gateway import is_gated
 from tests.gate.test_listing import HEAD
 from tests.gate.test_plans import list_households
 from tests.radio.linux.plain.chains import chain, download, household, start_relays
@@ -47,16 +46,11 @@ def test_a_firewall_that_was_saved_at_a_busy_gateway_loads_without_airfare_and_c
     list_households(gateway, HEAD + "School,10.64.7.0/24,10,\n")
     start_relays(roofs, "Ab")
     gateway.start_gate()
-    wait(lambda: "airfare_gate" in gateway.namespace.run("nft list tables"), "the gate")
-    running, saved = download(roofs, *ends[1]), []
-
-    def is_busy(*sets):
-        saved[:] = ["flush ruleset", text := gateway.namespace.run(f"nft {options} list ruleset")]
-        return all(re.search(rf"set {name} {{[^}}]*elements", text) for name in sets) and text.count("fwd to") == 2
-
-    wait(lambda: is_busy("answered0", "drawn4"), "a household to be counted")
-    page = roofs.traffic(gateway.namespace, *ends[0])
-    wait(lambda: page.send(0) or is_busy("bursts") or time.sleep(REST_MS / 900), "a plan's burst")
+    wait(lambda: is_gated(gateway), "the gate")
+    running = download(roofs, *ends[1])
+    wait(lambda: roofs.status("a")["gate"]["report"]["managed"], "a household to be counted")
+    saved = "flush ruleset", gateway.namespace.run(f"nft {options} list ruleset")
+    assert "fwd to" in saved[1]
     for process in gateway.gate, gateway.relay:
         process.terminate(), process.wait()
     gateway.namespace.run("nft flush ruleset")

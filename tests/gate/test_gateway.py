@@ -2,23 +2,23 @@
 
 import asyncio
 import contextlib
-import json
-import math
 import os
 import signal
 import socket
 import struct
 import subprocess
+import threading
 import time
-from collections import deque
 from concurrent.futures import ThreadPoolExecutor
+from itertools import cycle
 from pathlib import Path
 
 import pytest
 
 from airfare.client import Client
+from airfare.gate.numbers import HOUSEHOLDS, MAJOR, Part, household_class
 from airfare_lab.packets.rooftop import API
-from tests.radio.linux.roofs import PATIENCE_S, wait, wrap
+from tests.radio.linux.roofs import PATIENCE_S, wait
 from tests.radio.linux.traffic import Download, until
 
 pytestmark = pytest.mark.realtime
@@ -27,10 +27,10 @@ GATE = '[[gate.households]]\nprefix = "10.64.0.0/16"\nlength = 24'
 
 
 def is_gated(rooftop):
-    return "table inet airfare_gate" in rooftop.namespace.run("nft list ruleset")
+    return "afh_up" in rooftop.namespace.run("ip link")
 
 
-def test_households_are_not_slowed_and_are_reported_while_the_gateways_disk_is_full(roofs):
+def test_households_are_shaped_and_not_slowed_while_the_gateways_disk_is_full(roofs):
     """The relay can then start no stream."""
     roofs.wire("a", "b")
     host, viewer = roofs.household("b", "10.64.7.0/24")
@@ -50,98 +50,56 @@ def test_households_are_not_slowed_and_are_reported_while_the_gateways_disk_is_f
     async def story(client):
         with contextlib.closing(Download(roofs["a"].namespace, host, viewer, 443)) as download:
             await until(lambda: download.received > 5_000_000, "what would take 200 s at 200 kbps", 5)
-            await until(lambda: roofs.status("a")["gate"]["report"]["unmanaged"], "the gate to say so")
+            await until(lambda: roofs.status("a")["gate"]["report"]["managed"], "its class")
             assert await download.kbps(3) > 90_000
-            (data / "filler").unlink()
-            await until(lambda: roofs.status("a")["gate"]["report"]["managed"], "its stream", PATIENCE_S)
 
     roofs.play("a", story)
 
 
-def forge_sources(host, to):
-    """Packets from each /56 of fd64::/40 in turn, and from the host's own throughout.
-
-    To be counted, each must send for over half a second with no rest. So a new one begins only when no packet of an
-    earlier one is due, and a busy machine merely takes longer.
-    """
+def forge_sources(host, to, stop):
+    """Large packets from each /56 of fd64::/40 in turn, again and again."""
     with host.entered(), socket.socket(socket.AF_INET6, socket.SOCK_RAW, socket.IPPROTO_RAW) as out:
         rest = socket.inet_pton(socket.AF_INET6, to) + struct.pack("!HHHH", 1, 9, 400, 1) + bytes(392)
-        waiting, sending = deque(range(65536)), deque([(0, 1, math.inf)])  # when it is due, its /56, and packets left
-        while waiting or len(sending) > 1:
-            has_time = waiting and time.monotonic() < sending[0][0]
-            due_at, household, left = (0, waiting.popleft(), 6) if has_time else sending.popleft()
-            if (early_s := due_at - time.monotonic()) > 0:
-                time.sleep(early_s)
+        for household in cycle(range(2, 65536)):
             source = b"\xfd\x64\0\0\0" + household.to_bytes(2) + (2).to_bytes(9)
             out.sendto(struct.pack("!IHBB", 6 << 28, 400, 17, 64) + source + rest, (to, 0))
-            if left > 1:
-                sending.append((time.monotonic() + 0.11, household, left - 1))
+            if household % 10 == 0 and stop.wait(0.01):
+                return
 
 
 def megabytes_of(pid):
-    """With its children, as systemd counts them."""
-    try:
-        resident = int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE") / 2**20
-        children = " ".join(path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/children")).split()
-        return resident + sum(
-            megabytes_of(each) for each in children if "nft" in Path(f"/proc/{each}/comm").read_text()
-        )
-    except OSError:
-        return 0
+    return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE") / 2**20
 
 
-def behind_an_upload_gate(roofs):
-    """The pool is that of docs/gate.md."""
-    roofs.wire("a", "b")
-    a, b, (host, _) = roofs["a"], roofs["b"], roofs.household("a", "10.64.1.0/24")
-    a.namespace.set("ipv6/conf/all/forwarding", 1)
-    a.namespace.run("ip address add fd64:0:0:100::1/64 dev lan1", f"ip route add {b.v6} via fe80::b dev to-b")
-    b.namespace.run("ip address add fe80::b/64 dev to-a")
-    host.run("ip address add fd64:0:0:100::2/64 dev eth0", "ip route add default via fd64:0:0:100::1")
-    mac = json.loads(a.namespace.run("ip -json link show lan1"))[0]["address"]
-    host.run(f"ip neighbour replace fd64:0:0:100::1 lladdr {mac} dev eth0")
-    a.configure(f'[[gate.households]]\nprefix = "fd64::/40"\nlength = 56\nuploads_to = "{b.v6}"')
+def test_forged_sources_that_use_up_the_numbers_shut_no_newcomer_out_and_keep_the_gate_within_its_memory(roofs):
+    """`MemoryMax` is 200M in packaging/airfare-gate.service."""
+    roofs.wire("a", "b", "mbps = 100")
+    a, b, (host, address) = roofs["a"], roofs["b"], roofs.household("b", "10.64.7.0/24")
+    roofs.route("ab", "10.64.7.0/24"), roofs.route("ba")
+    a.namespace.run("ip address add fe80::a/64 dev to-b", "ip route add fd64::/40 via fe80::b dev to-b")
+    b.namespace.run("ip address add fe80::b/64 dev to-a", f"ip route add {a.v6} via fe80::a dev to-a")
+    a.configure(f'{GATE}\n[[gate.households]]\nprefix = "fd64::/40"\nlength = 56')
     roofs.start()
     a.start_gate()
     wait(lambda: is_gated(a), "the gate")
-    return host
 
+    def has_the_last_number():
+        last = f"{MAJOR:x}:{household_class(HOUSEHOLDS[-1], Part.BULK):x}"
+        return last in a.namespace.run(f"tc class show dev afh_down classid {last}")
 
-def counted(rooftop):
-    return rooftop.namespace.run("nft list set inet airfare_gate drawn0").count("counter packets")
+    async def story(_):
+        await until(has_the_last_number, "the numbers to run out", 4 * PATIENCE_S)
+        with contextlib.closing(Download(a.namespace, host, address, 443)):
+            await until(lambda: roofs.status("a")["gate"]["report"]["managed"] == 1, "the newcomer", PATIENCE_S)
+        assert megabytes_of(a.gate.pid) < 200
 
-
-def test_forged_sources_are_not_counted_as_households(roofs):
-    forge_sources(behind_an_upload_gate(roofs), roofs["b"].v6)
-    assert counted(roofs["a"]) == 1
-
-
-def test_forged_sources_fill_no_table_on_a_kernel_that_lacks_nft_fib(roofs, tmp_path, monkeypatch):
-    wrap("nft", 'case "$script" in *"fib saddr"*) exit 1;; esac', tmp_path, monkeypatch)
-    host = behind_an_upload_gate(roofs)
-    monkeypatch.undo()
-    assert "fib saddr" not in roofs["a"].namespace.run("nft list table inet airfare_gate")
-    forge_sources(host, roofs["b"].v6)
-    assert counted(roofs["a"]) == 1
-
-
-def test_a_household_that_may_use_the_whole_pool_cannot_take_the_gate_past_its_memory_limit(roofs):
-    """`MemoryMax` is 200M in packaging/airfare-gate.service."""
-    host = behind_an_upload_gate(roofs)
-    roofs["a"].namespace.run("ip route add fd64::/40 via fd64:0:0:100::2")
-    most = most_counted = 0
     with ThreadPoolExecutor() as threads:
-        forging = threads.submit(forge_sources, host, roofs["b"].v6)
-        is_over = False
-        while not is_over:  # On a busy machine, the first counters expire before the last source is forged.
-            is_over, most_counted = forging.done(), max(most_counted, counted(roofs["a"]))
-            for _ in range(400):
-                time.sleep(0.02)
-                most = max(most, megabytes_of(roofs["a"].gate.pid))
+        forging = threads.submit(forge_sources, b.namespace, a.v6, stop := threading.Event())
+        try:
+            roofs.play("a", story)
+        finally:
+            stop.set()
         forging.result()
-    print(f"{most:.0f} MB")
-    assert most < 200
-    assert 10_000 < most_counted < 20_000
 
 
 def test_a_gate_takes_up_a_new_token_and_new_households_when_its_relay_is_restarted(roofs):
@@ -155,8 +113,9 @@ def test_a_gate_takes_up_a_new_token_and_new_households_when_its_relay_is_restar
     wait(lambda: is_gated(gateway), "the gate")
     (gateway.folder / "token").write_text(token)
     gateway.configure(GATE.replace("10.64", "10.65") + '\n[api]\ntoken_file = "token"')
-    time.sleep(2)
-    assert "10.65." not in gateway.namespace.run("nft list ruleset")
+    with contextlib.closing(Download(gateway.namespace, host, viewer, 444)):
+        time.sleep(3)
+        assert not roofs.status("a")["gate"]["report"]["managed"]
     gateway.gate.send_signal(signal.SIGSTOP)  # so that it never sees its relay away
     roofs.crash("a")
     gateway.start_relay()
@@ -168,7 +127,7 @@ def test_a_gate_takes_up_a_new_token_and_new_households_when_its_relay_is_restar
             finally:
                 gateway.gate.send_signal(signal.SIGCONT)
             with contextlib.closing(Download(gateway.namespace, host, viewer, 443)):
-                while not await client.sessions():
+                while not (await client.status()).gate.report.managed:
                     await asyncio.sleep(0.2)
 
     with gateway.namespace.entered():

@@ -8,18 +8,17 @@ import time
 
 import pytest
 
-from tests.gate.test_fail_open import FREED_S, UNSHAPED_KBPS, doctor, kbps_on_the_wire, report
+from tests.gate.test_fail_open import FREED_S, UNSHAPED_KBPS, doctor, kbps_on_the_wire
 from tests.gate.test_listing import HEAD, LIBREQOS, many
 from tests.gate.test_shared_air import expect_no_loss_in_the_last_flood
-from tests.gate.test_shares import classes_of, download
+from tests.gate.test_shares import download
 from tests.radio.linux.plain.chains import chain, household, start_relays
 from tests.radio.linux.roofs import PATIENCE_S, udp_socket, wait
 from tests.radio.linux.traffic import until
 
 pytestmark = pytest.mark.realtime
 
-WITH_AND_WITHOUT = pytest.mark.parametrize("has_streams", [True, False], ids=["with streams", "with none"])
-LADDER_STEP = 0.25  # Grants are whole layers, so shares may be off by this much.
+WITH_AND_WITHOUT = pytest.mark.parametrize("has_gate", [True, False], ids=["with a gate", "with only a relay"])
 UDP_SEGMENT = 103
 HOSTILE = '<b>"; flush ruleset; $(x) %s \\'
 
@@ -32,36 +31,34 @@ def list_households(rooftop, text):
         rooftop.relay.send_signal(signal.SIGHUP)
 
 
-def village(roofs, text, has_streams, numbers=(7, 8)):
+def village(roofs, text, has_gate, numbers=(7, 8)):
     """Returns a function for each household at b, which starts a download from the gateway a."""
     roofs.wire("a", "b", "mbps = 20")
     ends = [roofs.household("b", f"10.64.{n}.0/24") for n in numbers]
     roofs.route("ab", "10.64.0.0/16"), roofs.route("ba")
     list_households(roofs["a"], text)
-    roofs["a"].configure("[gate]" * has_streams)
+    roofs["a"].configure("[gate]" * has_gate)
     roofs.start()
-    if has_streams:
+    if has_gate:
         roofs["a"].start_gate()
     return [lambda end=end: download(roofs, roofs["a"].namespace, *end) for end in ends]
 
 
-async def rates(roofs, downloads, streams):
-    if streams:
-        await until(lambda: report(roofs)["managed"] == streams, "their streams", PATIENCE_S)
-    await asyncio.sleep(12 if streams else 3)
+async def rates(downloads):
+    await asyncio.sleep(5)
     found = await asyncio.gather(*(each.kbps(6) for each in downloads))
     print(found)
     return found
 
 
 @WITH_AND_WITHOUT
-def test_one_ceiling_covers_all_of_a_households_prefixes_and_its_neighbour_gets_the_rest(roofs, has_streams):
+def test_one_ceiling_covers_all_of_a_households_prefixes_and_its_neighbour_gets_the_rest(roofs, has_gate):
     name = HOSTILE.replace('"', '""')
     text = many(3000) + f'"{name}",10.64.7.0/24 10.64.9.2,5,\nFarm,10.64.8.0/24,,\n'
-    starters = village(roofs, text, has_streams, (7, 9, 8))
+    starters = village(roofs, text, has_gate, (7, 9, 8))
 
     async def story(_):
-        first, second, farm = await rates(roofs, [begin() for begin in starters], 2 * has_streams)
+        first, second, farm = await rates([begin() for begin in starters])
         assert first + second == pytest.approx(5000, rel=0.07)
         assert first + second + farm >= 0.9 * UNSHAPED_KBPS
         assert "flush" not in roofs["a"].namespace.run("nft list ruleset")
@@ -71,41 +68,41 @@ def test_one_ceiling_covers_all_of_a_households_prefixes_and_its_neighbour_gets_
 
 @WITH_AND_WITHOUT
 @pytest.mark.parametrize("weights", [(3, 1), (1, 0.5)], ids=str)
-def test_households_share_a_full_link_by_their_weights(roofs, has_streams, weights):
-    starters = village(roofs, HEAD + "School,10.64.7.0/24,,{}\nFarm,10.64.8.0/24,,{}\n".format(*weights), has_streams)
+def test_households_share_a_full_link_by_their_weights(roofs, has_gate, weights):
+    starters = village(roofs, HEAD + "School,10.64.7.0/24,,{}\nFarm,10.64.8.0/24,,{}\n".format(*weights), has_gate)
 
     async def story(_):
-        school, farm = await rates(roofs, [begin() for begin in starters], 2 * has_streams)
-        assert school / farm == pytest.approx(weights[0] / weights[1], rel=LADDER_STEP if has_streams else 0.1)
+        school, farm = await rates([begin() for begin in starters])
+        assert school / farm == pytest.approx(weights[0] / weights[1], rel=0.1)
         assert school + farm >= 0.9 * UNSHAPED_KBPS
 
     roofs.play("a", story)
 
 
 @WITH_AND_WITHOUT
-def test_weights_hold_at_a_later_hop_by_streams_or_by_that_relays_own_file(roofs, has_streams):
+def test_weights_hold_at_a_later_hop_by_its_price_or_by_that_relays_own_file(roofs, has_gate):
     roofs.wire("a", "b"), roofs.wire("b", "c", "mbps = 20")
     ends = [roofs.household("c", f"10.64.{n}.0/24") for n in (7, 8)]
     roofs.route("abc", "10.64.0.0/16"), roofs.route("cba")
-    list_households(roofs["a" if has_streams else "b"], HEAD + "School,10.64.7.0/24,,3\nFarm,10.64.8.0/24,,\n")
-    roofs["a"].configure("[gate]" * has_streams)
+    list_households(roofs["a" if has_gate else "b"], HEAD + "School,10.64.7.0/24,,3\nFarm,10.64.8.0/24,,\n")
+    roofs["a"].configure("[gate]" * has_gate)
     roofs.start()
-    if has_streams:
+    if has_gate:
         roofs["a"].start_gate()
 
     async def story(_):
-        ports = (443,) if has_streams else (443, 444)  # A lone connection can idle while it repairs a loss.
+        ports = (443,) if has_gate else (443, 444)  # A lone connection can idle while it repairs a loss.
         downloads = [download(roofs, roofs["a"].namespace, *each, port) for port in ports for each in ends]
-        found = await rates(roofs, downloads, 2 * has_streams)
+        found = await rates(downloads)
         school, farm = sum(found[::2]), sum(found[1::2])
-        assert school / farm == pytest.approx(3, rel=LADDER_STEP if has_streams else 0.1)
+        assert school / farm == pytest.approx(3, rel=0.1)
 
     roofs.play("a", story)
 
 
 @WITH_AND_WITHOUT
-def test_a_reload_changes_a_ceiling_and_a_bad_file_changes_nothing_even_after_a_restart(roofs, has_streams):
-    begin, _ = village(roofs, HEAD + "Mill,10.64.7.0/24,3,\n", has_streams)
+def test_a_reload_changes_a_ceiling_and_a_bad_file_changes_nothing_even_after_a_restart(roofs, has_gate):
+    begin, _ = village(roofs, HEAD + "Mill,10.64.7.0/24,3,\n", has_gate)
     gateway = roofs["a"]
 
     async def holds_at(kbps):
@@ -114,7 +111,7 @@ def test_a_reload_changes_a_ceiling_and_a_bad_file_changes_nothing_even_after_a_
 
     async def story(_):
         begin()
-        await rates(roofs, [], has_streams)
+        await asyncio.sleep(3)
         await holds_at(3000)
         list_households(gateway, HEAD + "Mill,10.64.7.0/24,9,\n")
         await holds_at(9000)
@@ -140,7 +137,7 @@ def test_a_household_that_has_only_a_name_shares_equally_with_one_that_is_not_li
     starters = village(roofs, HEAD + "School,10.64.7.0/24 10.64.9.0/24,,\n", False, (7, 9, 8))
 
     async def story(_):
-        first, second, farm = await rates(roofs, [begin() for begin in starters], 0)
+        first, second, farm = await rates([begin() for begin in starters])
         assert first + second == pytest.approx(farm, rel=0.15)
 
     roofs.play("a", story)
@@ -154,7 +151,7 @@ def test_weights_hold_behind_the_fence_of_a_plain_link_that_a_reload_has_added(r
     list_households(roofs["a"], HEAD + "School,10.64.7.0/24,,3\nFarm,10.64.8.0/24,,\n")
 
     async def story(_):
-        school, farm = await rates(roofs, [download(roofs, roofs["a"].namespace, *end) for end in ends], 0)
+        school, farm = await rates([download(roofs, roofs["a"].namespace, *end) for end in ends])
         assert school / farm == pytest.approx(3, rel=0.1)
         assert school + farm == pytest.approx(UNSHAPED_KBPS, rel=0.1)
 
@@ -166,11 +163,11 @@ def test_a_flood_to_a_household_with_a_plan_on_a_radios_slower_link_costs_no_bas
     expect_no_loss_in_the_last_flood(roofs, "learn = false", "d 20\n200\n", (2, 2), (1.5, 5))
 
 
-def test_a_rooftop_holds_its_household_to_the_upload_ceiling_in_a_libreqos_file(roofs):
+def test_a_gateway_holds_a_household_to_the_upload_ceiling_in_a_libreqos_file(roofs):
     roofs.wire("a", "b", "mbps = 20")
     host, _ = roofs.household("b", "10.64.7.0/24")
     roofs.route("ab", "10.64.0.0/16"), roofs.route("ba")
-    list_households(roofs["b"], LIBREQOS + "1,Mill,1,Router,AP,,10.64.7.2,,1,1,15,4,,\n")
+    list_households(roofs["a"], LIBREQOS + "1,Mill,1,Router,AP,,10.64.7.2,,1,1,15,4,,\n")
     roofs.start()
     roofs.play("a", lambda _: download(roofs, host, roofs["a"].namespace, roofs["a"].v4).settles_at(4000))
 
@@ -195,10 +192,10 @@ def test_3000_households_that_all_draw_at_once_are_each_held_to_their_ceiling(ro
                     out.sendto(bytes(9 * size), (address, 6000))
 
     def sent_bytes():
-        classes = roofs["a"].namespace.run("tc -s class show dev to-b").split("class htb af:")
-        return [int(each.split(" Sent ")[1].split()[0]) for each in sorted(classes) if "ceil 106Kbit" in each]
+        classes = roofs["a"].namespace.run("tc -s class show dev afh_down").split("class htb afa:")
+        return [int(each.split(" Sent ")[1].split()[0]) for each in sorted(classes) if "ceil 104496bit" in each]
 
-    wait(lambda: flood(1, 0) or classes_of(roofs["a"], "to-b") > 3000 == len(sent_bytes()), "their classes")
+    wait(lambda: flood(1, 110) or len(sent_bytes()) == 3000, "their classes")
     flood(1, 1400)
     began, before = time.monotonic(), sent_bytes()
     flood(6, 1400)
@@ -229,6 +226,6 @@ def test_an_upload_ceiling_holds_toward_a_listed_household_that_has_no_ceiling(r
     roofs.wire("a", "b", "mbps = 20")
     (mill, _), farm = roofs.household("b", "10.64.7.0/24"), roofs.household("a", "10.64.8.0/24")
     roofs.route("ab", "10.64.7.0/24"), roofs.route("ba", "10.64.8.0/24")
-    list_households(roofs["b"], "name,prefixes,ceiling,weight,upload ceiling\nM,10.64.7.0/24,,,4\nF,10.64.8.0/24,,,\n")
+    list_households(roofs["a"], "name,prefixes,ceiling,weight,upload ceiling\nM,10.64.7.0/24,,,4\nF,10.64.8.0/24,,,\n")
     roofs.start()
     roofs.play("a", lambda _: download(roofs, mill, *farm).settles_at(4000))

@@ -7,6 +7,7 @@ import re
 import pytest
 
 from tests.gate.test_fail_open import UNSHAPED_KBPS, report
+from tests.gate.test_gateway import is_gated
 from tests.radio.linux.roofs import PATIENCE_S, udp_socket, wait
 from tests.radio.linux.traffic import Download, until
 
@@ -70,8 +71,7 @@ def test_a_household_that_draws_from_eight_servers_has_one_share_at_a_relay_beyo
     roofs.play("a", story)
 
 
-@pytest.mark.parametrize("heavy_kbps", [130, 10**6], ids=["with streams", "with none"])
-def test_a_households_ipv4_and_ipv6_have_one_share_between_them(roofs, heavy_kbps):
+def test_a_households_ipv4_and_ipv6_have_one_share_between_them(roofs):
     roofs.wire("a", "b", "mbps = 20")
     a, b = roofs["a"], roofs["b"]
     (both, address), other = (roofs.household("b", f"10.64.{n}.0/24") for n in (7, 8))
@@ -81,21 +81,20 @@ def test_a_households_ipv4_and_ipv6_have_one_share_between_them(roofs, heavy_kbp
     a.namespace.run("ip address add fe80::a/64 dev to-b", "ip route add fd64::/42 via fe80::b dev to-b")
     b.namespace.run(f"ip route add {a.v6} via fe80::a dev to-a")
     both.run("ip address add fd64:0:0:700::2/64 dev eth0", "ip route add default via fd64:0:0:700::1")
-    a.configure(f"[gate]\nheavy_kbps = {heavy_kbps}\n{DUAL_STACK}")
+    a.configure(f"[gate]\nheavy_kbps = 130\n{DUAL_STACK}")
     roofs.start()
     a.start_gate()
-    wait(lambda: "airfare_gate" in a.namespace.run("nft list tables"), "the gate")
+    wait(lambda: is_gated(a), "the gate")
 
     async def story(client):
         ends = other, (both, address), (both, "fd64:0:0:700::2")
         downloads = [download(roofs, a.namespace, *each) for each in ends]
-        if heavy_kbps < UNSHAPED_KBPS:
-            await until(lambda: report(roofs)["managed"] == 2, "their streams", PATIENCE_S)
+        await until(lambda: report(roofs)["managed"] == 2, "their classes", PATIENCE_S)
         await asyncio.sleep(10)
         one, ipv4, ipv6 = await asyncio.gather(*(each.kbps(6) for each in downloads))
         assert ipv4 + ipv6 == pytest.approx(one, rel=0.15) and min(ipv4, ipv6) > 0
         assert one + ipv4 + ipv6 >= 0.9 * UNSHAPED_KBPS
-        assert not any(":" in each.stream.to for each in await client.sessions())
+        assert not await client.sessions()
 
     roofs.play("a", story)
 

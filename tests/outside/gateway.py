@@ -7,7 +7,6 @@ from contextlib import AsyncExitStack
 from functools import partial
 from statistics import median
 
-from . import web
 from .directed import chain, enter, link, mesh
 from .flows import expect_rate, flowing, span, steady
 from .packets import NEARLY, admit, of, udp
@@ -16,11 +15,10 @@ from .stage import Run, Stage
 from .timely import RESUME_S
 
 RUNS: list[Run] = []
-on = partial(enter, RUNS, launch=routers, watched=False)
-"""The gate's streams are not ours, so listings would show them as streams that nobody started."""
+on = partial(enter, RUNS, launch=routers)
 
 POOL = '[[gate.households]]\nprefix = "10.64.0.0/12"\nlength = 24'
-PRICED_OUT_KBPS, QUIET_S, FREED_S = 32, 15, 5
+PRICED_OUT_KBPS, FREED_S = 32, 5
 QUICK_HOPS = {"hop_delay_ms": 5}
 
 
@@ -33,54 +31,18 @@ async def _open_the_gate(stage: Stage) -> asyncio.subprocess.Process:
     return gate
 
 
-async def _gates_streams(stage: Stage) -> dict[str, dict]:
-    """Those that have not stopped, by name."""
-    _, listing = await web.fetch(stage.mesh.ports["a"], "GET", "/v1/streams")
-    streams = (each["stream"] for each in listing if each["grant"]["state"] != "stopped")
-    return {stream["name"]: stream for stream in streams if stream["name"] not in stage.record.streams}
-
-
-async def _seconds_until(stage: Stage, has_a_stream: bool, patience_s: float) -> float:
-    began = stage.now()
-    while bool(await _gates_streams(stage)) != has_a_stream and stage.now() < began + patience_s:
-        await asyncio.sleep(0.1)
-    return stage.now() - began
-
-
 @on(mesh(*chain("abc", 20), **QUICK_HOPS))
 async def household_at_a_gate(stage: Stage) -> None:
-    """It draws little, then much, and then next to nothing. Another draws much while its stream has no path."""
+    """It draws much on an idle mesh. Another does so while its own relay is dead."""
     await _open_the_gate(stage)
-    plan = {0: 100.0}
-    async with flowing(stage, "ac", 6000, lambda: plan, household=1) as flow:
-        stage.observe(await _seconds_until(stage, True, 8) >= 8, "100 kbps got a household a stream")
-        plan[0] = 150
-        stage.in_time(await _seconds_until(stage, True, 10), 5 + 1, "four whole seconds of drawing, and the start,")
-        plan[0] = 3000
-        expect_rate(stage, flow.kbps(*await span(stage, 3, 5)), NEARLY * 3000, math.inf, "on an idle mesh, it")
-        plan[0] = 25
-        stage.observe(await _seconds_until(stage, False, 22) >= 22, "a fifth of the rate lost a household its stream")
-        plan[0] = 3000
-        await asyncio.sleep(2)
-        plan[0] = 6
-        took_s = await _seconds_until(stage, False, 40)
-        stage.observe(took_s >= QUIET_S - 2, f"the stream of a quiet household stopped after {took_s:.1f} s")
-        stage.in_time(took_s, QUIET_S + 2 + 1, "two seconds of measuring, the quiet, and the stop,")
+    async with flowing(stage, "ac", 6000, steady(3000), household=1) as flow:
+        expect_rate(stage, flow.kbps(*await span(stage, 0, 8)), NEARLY * 3000, math.inf, "on an idle mesh, it")
     async with stage.saboteur.dead(["c"]):
         await asyncio.sleep(3)
         async with flowing(stage, "ac", 6001, steady(1500), household=2) as flow:
-            expect_rate(stage, flow.kbps(*await span(stage, 0, 16)), NEARLY * 1500, math.inf, "a refused household")
-
-
-@on(mesh(*chain("abc", 20), **QUICK_HOPS))
-async def quick_transfers_at_a_gate(stage: Stage) -> None:
-    """A household fetches a segment every 2 s. It gets a stream only once each takes over half a second."""
-    await _open_the_gate(stage)
-    takes_s = 0.2
-    async with flowing(stage, "ac", 6000, lambda: {0: 4000} if stage.now() % 2 < takes_s else {}, household=1):
-        stage.observe(await _seconds_until(stage, True, 15) >= 15, "quick transfers got a household a stream")
-        takes_s = 1
-        stage.in_time(await _seconds_until(stage, True, 20), 10 + 1, "four slow transfers, and the start,")
+            expect_rate(
+                stage, flow.kbps(*await span(stage, 0, 16)), NEARLY * 1500, math.inf, "a household whose relay is dead"
+            )
 
 
 @on(mesh(link("ab", 20), link("bc", 6), **QUICK_HOPS))
@@ -93,8 +55,6 @@ async def downloads_on_a_full_mesh(stage: Stage) -> None:
             for n in range(1, 7)
         ]
         await asyncio.sleep(15)
-        terms = [(each["priority"], each["ladder"][0][0]) for each in (await _gates_streams(stage)).values()]
-        stage.observe(terms == [(-(2**31), 1)] * 6, f"the gate's streams have the priorities and base layers {terms}")
         async with flowing(stage, "ac", 7000, steady(200), household=1, size=250) as call:
             window = await span(stage, 1, 5)
             await asyncio.sleep(1)
@@ -116,7 +76,7 @@ async def downloads_on_a_full_mesh(stage: Stage) -> None:
 
 @on(mesh(*chain("abc", 20), link("ad", 20), **QUICK_HOPS))
 async def gate_that_dies(stage: Stage) -> None:
-    """And then its relay. The household at c has no stream, since its own relay is dead. Nobody is ever slowed."""
+    """And then its relay. The relay of the household at c is dead throughout. Nobody is ever slowed."""
     gate = await _open_the_gate(stage)
     bystander = await admit(stage, "gate keeper", "ab", [(500, 50.0)], match=udp(7000))
     async with (
@@ -131,11 +91,8 @@ async def gate_that_dies(stage: Stage) -> None:
                 expect_rate(stage, flow.kbps(*window), NEARLY * 2000, math.inf, f"{when}, a household")
 
         await expect_full_speed("with the gate running")
-        old = await _gates_streams(stage)
-        stage.observe(len(old) == 1, f"the gate has the streams {old}")
         with stage.expecting([bystander], "active"):
             gate.kill()
-            stage.in_time(await _seconds_until(stage, False, 20), FREED_S + 1, "stopping a dead gate's streams")
             await expect_full_speed("with the gate dead")
             await of(stage).start_gate("a")
             await expect_full_speed("with the gate back")
@@ -144,7 +101,7 @@ async def gate_that_dies(stage: Stage) -> None:
     await stage.expect_active([bystander], after_s=RESUME_S)
 
 
-@on(mesh(*chain("abc", 10, channel=36), **QUICK_HOPS), watched=True)
+@on(mesh(*chain("abc", 10, channel=36), **QUICK_HOPS))
 async def airtime_that_is_lent(stage: Stage) -> None:
     """A near download and a far viewer, whose every packet takes twice the air. The viewer fetches and rests."""
     await admit(stage, "download", "ab", [(1000, 50.0)], match=udp(6000, borrows="last"))

@@ -81,7 +81,7 @@ systemctl reload airfare
 step "the gate"
 printf '[[gate.households]]\nprefix = "10.2.0.0/16"\nlength = 24\n' >> /etc/airfare/relay.toml
 systemctl enable --quiet --now airfare-gate
-soon says gate nft list tables
+soon says afh_up ip link
 says 2147483647 cat /proc/sys/net/ipv4/ping_group_range
 
 step "a household's plan, by a reload"
@@ -89,9 +89,9 @@ relay=$(systemctl show -P MainPID airfare)
 printf 'name,prefixes,ceiling,weight\nRidge Farm,10.2.0.0/24,1,\n' > /etc/airfare/households.csv
 printf '[households]\nfile = "households.csv"\n' >> /etc/airfare/relay.toml
 systemctl reload airfare
-classes_after_a_packet() { head -c 1000 /dev/zero > /dev/udp/10.2.0.1/9 && tc class show dev mesh0; }
-soon says "af:8000 .*ceil 1060Kbit" classes_after_a_packet
-says "fq_codel .* parent af:8000" tc qdisc show dev mesh0
+classes_after_a_packet() { head -c 1000 /dev/zero > /dev/udp/10.2.0.1/9 && tc class show dev afh_down; }
+soon says "ceil 1045Kbit" classes_after_a_packet
+says "fq_codel .* parent afa:" tc qdisc show dev afh_down
 says "^Ridge Farm .* is being sent" airfare why "ridge farm"
 echo "Typo,10.2.1,," >> /etc/airfare/households.csv
 fails systemctl reload airfare

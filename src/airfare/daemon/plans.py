@@ -10,10 +10,12 @@ from airfare.daemon.gate import REREAD_S, Setup, run_until_changed
 from airfare.daemon.settings import Settings
 from airfare.gate.settings import GateSettings
 from airfare.history.recorder import Recorder
+from airfare.history.settings import HistorySettings
 from airfare.radio.settings import LinuxSettings
 
 RETRY_S = 10.0
 EQUAL_TURNS = GateSettings(download_weight=1)  # Only a `gate` table asks for films to be favoured.
+NO_HISTORY = HistorySettings(days=0)  # A rooftop may have the file too, and only flash memory to write to.
 
 log = logging.getLogger(__name__)
 
@@ -22,7 +24,7 @@ def setup_for_plans(settings: Settings) -> Setup | None:
     config, radio = settings.config, settings.config.radio
     if config.gate or not isinstance(radio, LinuxSettings) or radio.observe_only or not settings.households.listed:
         return None
-    return Setup(EQUAL_TURNS, radio, config.api.url, settings.tokens.full, config.history, config.history_file)
+    return Setup(EQUAL_TURNS, radio, config.api.url, settings.tokens.full, NO_HISTORY, config.history_file)
 
 
 @asynccontextmanager
