@@ -263,3 +263,27 @@ def test_a_stream_stalls_while_the_last_router_of_its_tail_cannot_find_its_viewe
     row = Row(roofs, "Abc")
     row.viewer.set("ipv4/icmp_echo_ignore_all", ignores_pings)
     row.play(story)
+
+
+@pytest.mark.parametrize("code", ["host-unreachable", "net-unreachable"])
+def test_a_stream_runs_on_when_a_firewall_begins_to_reject_pings_to_its_viewer_and_to_the_viewers_router(roofs, code):
+    async def story():
+        await row.is_never_lost(4)
+        wall(roofs["b"].namespace, "forward priority 0", f"icmp type echo-request reject with icmp {code}")
+        await row.is_never_lost(14)
+        await row.arrives()
+
+    (row := Row(roofs, "Abc")).play(story)
+
+
+def test_a_stream_stalls_while_a_router_in_its_tail_has_a_route_of_the_type_unreachable(roofs):
+    """That gives the same error as the firewall above."""
+
+    async def story():
+        await row.is_never_lost(4)
+        roofs["b"].namespace.run("ip route add unreachable 10.64.7.0/25")
+        await row.stalls_at("a")
+        roofs["b"].namespace.run("ip route flush type unreachable")
+        await row.arrives()
+
+    (row := Row(roofs, "Abc")).play(story)

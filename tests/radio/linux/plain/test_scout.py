@@ -20,8 +20,8 @@ class Tail:
     def __init__(self, monkeypatch):
         self.now, self.has_route, self.answering, self.absent = 0.0, True, {ROUTER, ANN}, set()
         self.echoes, self._errors, self._unrouted_at = [], [], 0.0
-        asker = SimpleNamespace(sockets={}, send=self._ask, unreachable=lambda: self._take(self._errors))
-        monkeypatch.setattr(scout, "Pinger", lambda hears_errors: asker)
+        asker = SimpleNamespace(send=self._ask, unreachable=lambda: self._take(self._errors))
+        monkeypatch.setattr(scout, "Asker", lambda: asker)
         self.scout = scout.Scout(SimpleNamespace(entry=lambda _: ENTRY), SimpleNamespace(send=self._ping), None, None)
 
     def cut_off_after(self, seconds, *viewers):
@@ -45,7 +45,7 @@ class Tail:
         elif to in self.answering - self.absent:
             self.echoes.append(Echo(nonce, Echoer.DESTINATION, to, 0))
 
-    def _ask(self, _, to, nonce, passes_relays=False):
+    def _ask(self, _, to, nonce):
         if to in self.absent if self.has_route else self.now >= self._unrouted_at + 2:
             self._errors.append((nonce, not self.has_route))
 
@@ -121,7 +121,7 @@ def test_a_viewer_is_not_absent_if_its_router_rejects_pings_at_once(tail, has_an
 
 def test_a_viewer_is_absent_if_its_router_holds_pings_before_it_gives_up(monkeypatch):
     class Holding(Tail):
-        def _ask(self, _, to, nonce, passes_relays=False):
+        def _ask(self, _, to, nonce):
             held.append((nonce, False))
 
     held, tail = [], Holding(monkeypatch)
@@ -129,11 +129,3 @@ def test_a_viewer_is_absent_if_its_router_holds_pings_before_it_gives_up(monkeyp
     tail._errors += held
     tail.cut_off_after(1, BOB)
     assert tail.scout.absent(tail.now) == {BOB}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a route of the type `unreachable`")
-def test_a_viewer_is_not_cut_off_when_a_firewall_begins_to_reject_pings_to_it_and_to_its_router(tail):
-    tail.answering.add(BOB)
-    tail.cut_off_after(20, BOB)
-    tail.absent = {ANN, BOB}
-    assert not tail.cut_off_after(60, BOB)

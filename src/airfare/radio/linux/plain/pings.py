@@ -13,6 +13,7 @@ import contextlib
 import socket
 import struct
 import time
+import weakref
 from collections.abc import Iterator, Mapping
 from enum import IntEnum
 from ipaddress import ip_address
@@ -34,6 +35,7 @@ MAGIC = b"airf"
 MOST_URGENT_PER_S = 2000  # Anyone can provoke an echo, so only this many go ahead of the relay's own queues.
 UNSTOPPED = 3  # the sequence number of a ping that no relay is to intercept
 BEFORE_CONNTRACK = -350
+TRACEROUTE_PORT = 33434
 
 _PING = struct.Struct(f"!B5xH4s{NONCE_BYTES}s")  # type, sequence number, `MAGIC`, nonce
 _SOCKETS = {4: (socket.AF_INET, socket.IPPROTO_ICMP), 6: (socket.AF_INET6, socket.IPPROTO_ICMPV6)}
@@ -63,15 +65,13 @@ class Echo(Struct, frozen=True):
 class Pinger:
     """Unprivileged ICMP sockets, which `net.ipv4.ping_group_range` must allow. See icmp(7)."""
 
-    def __init__(self, *, hears_errors: bool = False) -> None:
-        """Sockets that hear errors must be polled, since the event loop would take an error for a broken socket."""
+    def __init__(self) -> None:
         self.sockets: dict[int, socket.socket] = {}  # by version of IP. It is empty if they are not allowed.
         for version, (family, protocol) in _SOCKETS.items():
             with contextlib.suppress(OSError):
                 self.sockets[version] = socket.socket(family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK, protocol)
                 self.sockets[version].setsockopt(*_HOP_OPTIONS[version], HOP_LIMIT)
                 self.sockets[version].setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMP, 1)
-                self.sockets[version].setsockopt(*_ERROR_OPTIONS[version], hears_errors)
 
     def send(self, interface: int, to: Address, nonce: bytes, *, passes_relays: bool = False) -> float | None:
         """Returns the monotonic time at which it left, if it did."""
@@ -93,16 +93,44 @@ class Pinger:
                     echoer = Echoer.DESTINATION if sequence == UNSTOPPED else Echoer(sequence)
                     yield Echo(nonce, echoer, ip_address(host), max(time.time() - seconds - microseconds / 1e6, 0))
 
+
+class Asker:
+    """Asks the routers whether they can deliver to an address, with a UDP datagram like traceroute's.
+
+    A ping would not do, since a firewall may reject only pings, and with the same error as a missing route gives.
+    The sockets must be polled, since the event loop would take an error for a broken socket.
+    """
+
+    def __init__(self) -> None:
+        self._sockets: dict[int, socket.socket] = {}
+        for version, (family, _) in _SOCKETS.items():
+            with contextlib.suppress(OSError):
+                self._sockets[version] = each = socket.socket(family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+                weakref.finalize(self, each.close)
+                each.setsockopt(*_ERROR_OPTIONS[version], 1)
+
+    def send(self, interface: int, to: Address, nonce: bytes) -> float | None:
+        """Returns the monotonic time at which it left, if it did."""
+        if out := self._sockets.get(to.version):
+            with contextlib.suppress(OSError):
+                out.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)  # An earlier datagram's error would fail this one.
+                sent_at = time.monotonic()
+                out.sendmsg([nonce], [leaving_by(interface, type(to)(0))], 0, (str(to), TRACEROUTE_PORT))
+                return sent_at
+        return None
+
     def unreachable(self) -> Iterator[tuple[bytes, bool]]:
-        """Yields the nonce of each ping that a router could not deliver, and whether it had no route at all."""
-        for version, each in self.sockets.items():
+        """Yields the nonce of each datagram that a router could not deliver, and whether it had no route at all."""
+        for version, each in self._sockets.items():
             with contextlib.suppress(OSError):
                 for _ in range(BATCH):
-                    data, notes, _, _ = each.recvmsg(_PING.size, 256, socket.MSG_ERRQUEUE)
+                    nonce, notes, _, _ = each.recvmsg(NONCE_BYTES, 256, socket.MSG_ERRQUEUE)
                     errors = {tuple(note[5:7]) for *kind, note in notes if tuple(kind) == _ERROR_OPTIONS[version]}
                     if errors & {_NO_ROUTE[version], _NO_HOST[version]}:
-                        yield data[-NONCE_BYTES:], _NO_ROUTE[version] in errors
-            list(self.echoes(version))
+                        yield nonce, _NO_ROUTE[version] in errors
+            with contextlib.suppress(OSError):
+                for _ in range(BATCH):
+                    each.recv(1)  # Strangers' datagrams would take the errors' room.
 
 
 class Interceptor:

@@ -8,7 +8,6 @@ import contextlib
 import math
 import os
 import random
-import weakref
 from collections import deque
 from collections.abc import Callable, Iterator
 from ipaddress import ip_network
@@ -19,7 +18,7 @@ from msgspec import Struct
 from airfare.radio.linux.kernel import INTERNET, Address, Kernel, KernelRoute, Packet, TableEntry
 from airfare.radio.linux.machine import Machine
 from airfare.radio.linux.plain.greetings import Greetings
-from airfare.radio.linux.plain.pings import NONCE_BYTES, Echo, Echoer, Pinger
+from airfare.radio.linux.plain.pings import NONCE_BYTES, Asker, Echo, Echoer, Pinger
 from airfare.radio.linux.plain.stamps import Stamper
 from airfare.radio.linux.plain.targets import SILENT_S, Target
 from airfare.radio.linux.prefixes import MeshPrefixes
@@ -60,10 +59,8 @@ class Scout:
         self.moves = 0  # counts the routes that have come to lead elsewhere
         self._kernel, self._pinger, self._greetings = kernel, pinger, greetings
         self._prefixes, self.stamper = prefixes, Stamper()
-        self._asker = Pinger(hears_errors=True)  # It repeats the pings to a target that has stopped answering.
-        for each in self._asker.sockets.values():
-            weakref.finalize(self, each.close)
-        self._questions: dict[bytes, _Ping] = {}  # those pings, by nonce, oldest first
+        self._asker = Asker()  # It asks about a target that is new, or has stopped answering.
+        self._questions: dict[bytes, _Ping] = {}  # by nonce, oldest first
         self._echoed: deque[tuple[float, _Ping]] = deque()  # the latest echoed pings, and when `HELD_S` ends for each
         self._absent_at: dict[Address, float] = {}  # when a router last could not find each
         self._cut_off: set[Target] = set()
@@ -121,7 +118,7 @@ class Scout:
             passes = self.passes_relays(target.address) and target.address != target.way.gateway
             # First, as routers send few errors. It asks about the address itself, since a stand-in may just be off.
             if asks_why and (to == target.address or self._stays_in_mesh(target.way, target.address)):
-                sent_at = self._asker.send(target.way.interface, target.address, nonce, passes_relays=passes)
+                sent_at = self._asker.send(target.way.interface, target.address, nonce)
                 self._questions[nonce] = _Ping(target, target.address, sent_at or now)
                 if len(self._questions) > MOST_QUESTIONS:
                     del self._questions[next(iter(self._questions))]
@@ -173,7 +170,7 @@ class Scout:
     def absent(self, now: float) -> set[Address]:
         """The hosts that do not answer their routers' ARP or neighbour discovery, although a stand-in answers us.
 
-        A router holds a ping while it looks for the host, whereas a firewall rejects one at once.
+        A router holds a packet while it looks for the host, whereas a firewall rejects one at once.
         """
         self._absent_at = {address: at for address, at in self._absent_at.items() if now - at < ABSENT_S}
         return set(self._absent_at)
