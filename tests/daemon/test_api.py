@@ -153,7 +153,8 @@ def test_a_start_with_a_bad_source_names_the_field(home, source, port):
 
 
 @pytest.mark.parametrize(
-    ("sender", "query", "status"), [("10.0.0.1", "", 400), ("10.0.0.1", "?source=10.0.0.1", 200), ("::1", "", 200)]
+    ("sender", "query", "status"),
+    [("10.0.0.1", "?from=127.0.0.1", 400), ("10.0.0.1", "?source=10.0.0.1", 200), ("::1", "?from=127.0.0.1", 200)],
 )
 def test_a_layered_start_that_a_proxy_brings_from_another_machine_needs_a_source(home, sender, query, status):
     path, body = f"/v1/streams/proxied{len(query)}", {"to": "c", "ladder": [[500, 50]], "port": 5004}
@@ -164,6 +165,7 @@ def test_a_layered_start_that_a_proxy_brings_from_another_machine_needs_a_source
 @pytest.mark.parametrize(
     ("query", "headers", "status"),
     [
+        ("", {}, 400),
         ("", {"Authorization": "Bearer any"}, 400),
         ("?source=10.0.0.7", {"Authorization": "Bearer any"}, 200),
         ("?from=127.0.0.1", {"Authorization": "Bearer any"}, 200),

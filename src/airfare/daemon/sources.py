@@ -1,7 +1,7 @@
 """Refuses a layered start whose sender is not known, since its grant would then hold the wrong packets, or none.
 
 A start with no `?source=` stands for packets from the machine that asks. A proxy's request looks like that machine's
-own, so the caller must confirm its address wherever a proxy may stand, which is wherever a token is needed.
+own, and so does a tunnel's, so the caller must always confirm its address with `?from=`.
 """
 
 import asyncio
@@ -27,9 +27,9 @@ async def check_sender(request: web.Request, stream: Stream) -> None:
     is_local = is_loopback(caller) or caller == request.get_extra_info("sockname", (None,))[0]
     if _names_another_client(request, caller):
         fault = "it came through a proxy"
-    elif claimed is None and "Authorization" in request.headers:
-        fault = "it may have come through a proxy"
-    elif claimed is not None and not any(_is_the_caller(each, caller, is_local) for each in claimed.split(",")):
+    elif claimed is None:
+        fault = "it may have come through a proxy or a tunnel"
+    elif not any(_is_the_caller(each, caller, is_local) for each in claimed.split(",")):
         fault = f"it came through a proxy, a tunnel or NAT, at {caller}"
     elif not (is_local or await _can_be_picked_out(stream, caller)):
         fault = f"{caller} is behind a router, and may send from any of its addresses"
