@@ -18,4 +18,17 @@ With that parameter, the origin reads the title again if it must. Without it, th
 The first six files are measured, and the highest rate counts, since the first may be sound or an initialization segment. That costs one more request to the server for each of them.
 The booked base layer is that of the rendition which the player was at, so it can be higher than the title's own until the video is opened again.
 
-Two things are still assumed. A range that shows no rate is taken for a seek in a plain file. And a screen that the origin remembers is taken to go on with its last title when it asks for a segment that no known title lists.
+## A byte range
+
+A range with no index of its own used to be taken for a seek in a plain file, and booked at 500 kbps. The origin now reads the beginning of that file, which costs one more request.
+
+| the range | booked at |
+| --- | --- |
+| fragments of MP4 | their frames' durations, by the time scales in the file's header |
+| clusters of WebM | their blocks' time stamps |
+| either of those, if it cannot be measured; a part of a `.ts` file that is no transport stream, as when it is encrypted | refused |
+| anything else | a seek in a plain file, which has no base layer |
+
+Two guesses failed with ffmpeg's own files. Its WebM header states no duration, so the file's average is not known. And with a fragment for each frame, a segment's first index covers only its key frame, which booked far too much. All of a segment's indexes now count.
+
+One thing is still assumed. A screen that the origin remembers is taken to go on with its last title when it asks for a segment that no known title lists.

@@ -1,6 +1,7 @@
 """The origin books the base layer of what it sends, and whoever is watching keeps their place."""
 
 import asyncio
+import re
 from contextlib import AsyncExitStack
 from types import SimpleNamespace
 
@@ -153,6 +154,40 @@ async def test_a_segment_from_a_server_is_booked_at_its_own_rate_if_nobody_remem
             await player.head(f"/{name}")
         await until(lambda: last_base_kbps(home) > 1000)
     assert last_base_kbps(home) == pytest.approx(1.25 * true_kbps, rel=0.06)
+
+
+H264, VP9 = "-c:v libx264 -preset ultrafast -sc_threshold 0", "-c:v libvpx-vp9 -deadline realtime -cpu-used 8"
+
+
+@pytest.mark.parametrize(
+    "packaging",
+    [
+        f"{H264} -f dash -seg_duration 2 -single_file 1 -global_sidx 1 -single_file_name film.mp4",
+        f"{H264} -f dash -seg_duration 2 -single_file 1 -single_file_name film.mp4 -frag_type every_frame",
+        f"{VP9} -f dash -seg_duration 2 -single_file 1 -single_file_name film.webm -dash_segment_type webm",
+    ],
+    ids=["MP4", "MP4 in many fragments", "WebM"],
+)
+@in_a_loop
+async def test_a_range_from_a_server_is_booked_at_its_own_rate_if_nobody_remembers_its_title(tmp_path, packaging):
+    inputs = "-f lavfi -i testsrc2=s=320x180:r=25,noise=alls=40:allf=t -t 6 -g 50 -b:v 1600k"
+    ffmpeg.run([*inputs.split(), *packaging.split(), str(tmp_path / "film.mpd")])
+    [film] = [each for each in tmp_path.iterdir() if each.suffix != ".mpd"]
+    first, last = re.findall(r'mediaRange="(\d+)-(\d+)"', (tmp_path / "film.mpd").read_text())[1]
+    async with server_of(tmp_path) as url, origin(url, home := Home(), terms=TERMS) as player:
+        await player.head(f"/{film.name}", headers={"Range": f"bytes={first}-{last}"})
+        await until(lambda: home.starts)
+    assert last_base_kbps(home) == pytest.approx(1.25 * (int(last) - int(first)) / 125 / 2, rel=0.1)
+
+
+@pytest.mark.parametrize(("name", "status"), [("encrypted.ts", 404), ("plain.ts", 206), ("plain.mp4", 206)])
+@in_a_loop
+async def test_a_range_that_shows_no_rate_is_served_only_as_a_seek_in_a_plain_file(tmp_path, name, status):
+    (tmp_path / "encrypted.ts").write_bytes(bytes(5000))
+    for plain in "plain.ts", "plain.mp4":
+        ffmpeg.run(["-f", "lavfi", "-i", "testsrc2=s=160x90", "-t", "1", str(tmp_path / plain)])
+    async with server_of(tmp_path) as url, origin(url, Home(), terms=TERMS) as player:
+        assert (await player.head(f"/{name}", headers={"Range": "bytes=1001-4000"})).status == status
 
 
 @pytest.mark.parametrize("name", ["low-02.m4s", "encrypted.ts"])

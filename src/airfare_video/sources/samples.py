@@ -10,7 +10,7 @@ from functools import partial
 from itertools import compress
 
 from airfare_video.errors import CannotAdapt, Missing
-from airfare_video.manifests import hls, mp4, ts
+from airfare_video.manifests import hls, mp4, ts, webm
 from airfare_video.manifests.title import MAX_MEDIA_KBPS, Locate, Part, path_of, suffix_of
 from airfare_video.sources.source import Source
 from airfare_video.tasks import in_thread
@@ -22,7 +22,6 @@ SAMPLED_FRESH_S, SAMPLED_KEPT_S = 20.0, 600.0
 """How often a playlist is read again; and for how long a measurement counts."""
 FRAGMENTS = b"styp", b"sidx", b"moof", b"emsg", b"prft"
 """The boxes with which a segment of MP4 can begin. A file that plays by itself begins with `ftyp`."""
-WEBM_CLUSTER = bytes.fromhex("1f43b675")
 UNKNOWN_RATE = "The video's server cannot tell what bitrate this part needs. Open the video again."
 
 
@@ -70,24 +69,26 @@ class Samples:
         return sample
 
     async def of_file(self, part: Part, headers: Mapping[str, str]) -> int:
-        """The kbps of a segment, by its own index or time stamps. It is 0 for a file that is no segment of video.
+        """The kbps of a segment, by its own index or time stamps. It is 0 for what is no segment of video.
 
-        Raises Missing for a whole segment that has neither, such as an encrypted one.
+        Raises Missing for a segment that has neither, such as an encrypted one.
         """
         async with self._source.open(part, headers) as body:
             head = await body.peek(3 * ts.PACKET_BYTES)
-            if ts.is_transport_stream(head):
-                content = await body.peek(MAX_COUNTED_BYTES)
-                size, duration_s = len(content), await in_thread(partial(ts.duration_s, content))
-            elif head[4:8] in FRAGMENTS:
-                size, duration_s = _indexed(await body.peek(mp4.MAX_INIT_BYTES))
-            elif head.startswith(WEBM_CLUSTER) or suffix_of(part.ref) == ".ts":
-                size, duration_s = 0, 0
-            else:
-                return 0
-        if not (duration_s or part.byte_range):
+            content = await body.peek(MAX_COUNTED_BYTES) if _is_a_segment(part.ref, head) else head
+        size, duration_s = await in_thread(partial(_stated, content))
+        if duration_s:
+            return _kbps(size, duration_s)
+        if part.byte_range and not part.byte_range.startswith("bytes=0-"):
+            async with self._source.open(Part.of_span(part.ref, range(mp4.HEAD_BYTES)), headers) as body:
+                beginning = await body.peek(mp4.HEAD_BYTES)
+            kbps = await in_thread(partial(_kbps_of_range, part.ref, beginning, content))
+        else:
+            is_tiny = part.byte_range and len(head) < 3 * ts.PACKET_BYTES  # Safari first asks for two bytes.
+            kbps = None if _is_a_segment(part.ref, head) and not is_tiny else 0
+        if kbps is None:
             raise Missing(UNKNOWN_RATE)
-        return _kbps(size, duration_s) if duration_s else 0
+        return kbps
 
     async def _measure(self, playlist: str, text: bytes, headers: Mapping[str, str]) -> int:
         url = self._source.url_of(path_of(playlist))
@@ -105,13 +106,37 @@ class Samples:
         return None
 
 
+def _is_a_segment(ref: str, head: bytes) -> bool:
+    """Whether it is video that cannot play by itself. An encrypted one is known only by its name."""
+    is_ts = ts.is_transport_stream(head) or suffix_of(ref) == ".ts"
+    return is_ts or head[4:8] in FRAGMENTS or head.startswith(webm.CLUSTER)
+
+
+def _kbps_of_range(ref: str, beginning: bytes, content: bytes) -> int | None:
+    """For a range that states no rate, by the beginning of its file. It is 0 for a seek in a plain file."""
+    size, duration_s = 0, 0.0
+    if content[4:8] in FRAGMENTS:
+        with suppress(CannotAdapt):
+            size, duration_s = mp4.measure(beginning, content)
+    elif content.startswith(webm.CLUSTER):
+        size, duration_s = len(content), webm.duration_s(beginning, content)
+    elif mp4.is_fragmented(beginning):  # If its first fragment cannot be read either, its segments are encrypted.
+        return 0 if b"moof" in beginning or b"sidx" in beginning else None
+    elif ts.is_transport_stream(beginning[: 3 * ts.PACKET_BYTES]) or not _is_a_segment(ref, beginning):
+        return 0
+    return _kbps(size, duration_s) if duration_s else None
+
+
 def _kbps(size: int, duration_s: float) -> int:
     return max(1, math.ceil(min(size / 125 / duration_s, MAX_MEDIA_KBPS)))
 
 
-def _indexed(head: bytes) -> tuple[int, float]:
-    """The size and the duration that a segment's `sidx` box states."""
+def _stated(content: bytes) -> tuple[int, float]:
+    """The size and the duration of a segment, if it can be read without the beginning of its file."""
+    if ts.is_transport_stream(content[: 3 * ts.PACKET_BYTES]):
+        return len(content), ts.duration_s(content)
     with suppress(CannotAdapt):
-        spans = list(mp4.read_index(head, 0))
+        indexes = mp4.indexes(content) if content[4:8] in FRAGMENTS else ()
+        spans = [span for index in indexes for span in mp4.read_index(index, 0)]
         return sum(len(span) for span, _ in spans), sum(duration_s for _, duration_s in spans)
     return 0, 0
