@@ -51,7 +51,7 @@ class Follower:
         newest = self._newest
         if self.ended or (self.grant and newest.version <= self.grant.version):
             return None
-        if self._lost and newest.state is State.ACTIVE:
+        if self._lost and newest.kbps:
             return None
         self.grant = newest
         return newest
@@ -61,7 +61,7 @@ class Follower:
         if self.grant is None or self.ended:
             return None
         self._lost, self._asking = True, False
-        if self.grant.state is State.STALLED:
+        if self.grant.state is State.STALLED and not self.grant.kbps:
             return None
         self.grant = stalled(self.grant)
         return self.grant

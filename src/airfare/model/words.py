@@ -43,6 +43,10 @@ DEAD_ENDS = {
         "does not know what its link through routers with no relay carries "
         "(give `mbps` to that interface, or to the link in `radio.plain_links`)"
     ),
+    DeadEnd.UNLISTED: (
+        "cannot tell an address on the internet from one of the mesh that is cut off "
+        "(list the mesh's public prefixes in its `radio.mesh_prefixes`, or give `[]` if there are none)"
+    ),
     DeadEnd.LOOKING: "is still finding out where the route leads",
     DeadEnd.MULTIPATH: (
         "cannot tell which of several routes the packets will take (multipath, source-specific, or see `ip rule`)"
@@ -68,6 +72,8 @@ def reply_words(name: str, reply: Reply) -> str:
 def grant_words(grant: Grant) -> str:
     if grant.state is State.ACTIVE:
         return f"active at {grant.kbps:g} kbps, on {path_words(grant)}"
+    if grant.kbps and grant.cause:
+        return f"stalled, and tried at {grant.kbps:g} kbps: relay {grant.cause.relay} has not seen its packets arrive"
     return f"{grant.state}: {cause_words(grant.cause)}" if grant.cause else grant.state
 
 

@@ -54,7 +54,7 @@ class Rooftop:
         self.v4, self.v6 = f"10.99.0.{number}", f"fd99::{number}"
         self.config = folder / "relay.toml"
         self.interfaces: list[str] = []
-        self.program, self.niceness = AIRFARE, 0  # of its relay and its gate
+        self.program, self.niceness, self.privileges = AIRFARE, 0, PRIVILEGES  # of its relay and its gate
         folder.mkdir()
         self.config.write_text(RELAY_TOML.format(name=name))
         namespace.run(f"ip address add {self.v6}/128 dev lo")
@@ -89,6 +89,6 @@ class Rooftop:
 
     def _start(self, command: str, *flags: str) -> "subprocess.Popen[bytes]":
         """With only the privileges that the systemd units give."""
-        wrappers = "nice", "-n", self.niceness, "setpriv", f"--bounding-set=-all,{PRIVILEGES}"
+        wrappers = "nice", "-n", self.niceness, "setpriv", f"--bounding-set=-all,{self.privileges}"
         arguments = *wrappers, self.program, command, "--config", self.config, *flags
         return self.namespace.spawn(arguments, self.folder / f"{command}.log")

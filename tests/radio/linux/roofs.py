@@ -66,7 +66,9 @@ class Roofs(dict):
         self[name].relay.kill()
         self[name].relay.wait()
 
-    def observe(self, name):
+    def observe(self, name, *, may_count=True):
+        if not may_count:
+            self[name].privileges = "-all"
         config = self[name].config
         config.write_text(config.read_text().replace('kind = "linux"', 'kind = "linux"\nobserve_only = true'))
 

@@ -6,7 +6,7 @@ import time
 import pytest
 from msgspec import UNSET
 
-from airfare.model.stream import Result, State
+from airfare.model.stream import DeadEnd, Result, State
 from airfare.model.words import grant_words
 from airfare.radio.discovery import HEARING_S
 from airfare.radio.frames import FrameKind
@@ -23,6 +23,11 @@ async def stays_stalled(sender, within_s):
         assert (sender.grant.state, sender.grant.kbps) == (State.STALLED, 0), sender.grant
 
 
+def configure_gateway(roofs, setting):
+    config = roofs["g"].config
+    config.write_text(config.read_text().replace('kind = "linux"', f'kind = "linux"\n{setting}'))
+
+
 def behind_a_gateway(roofs, subnet, uplink):
     roofs.wire("a", "g"), roofs.wire("g", "c")
     _, viewer = roofs.household("c", subnet)
@@ -30,6 +35,7 @@ def behind_a_gateway(roofs, subnet, uplink):
     roofs.route("ag", "default")
     roofs["g"].namespace.join("ppp0", roofs.namespace(), "provider")
     roofs["g"].namespace.run(f"ip route add default {uplink}")
+    configure_gateway(roofs, "mesh_prefixes = []")
     roofs.start()
     return viewer
 
@@ -88,36 +94,35 @@ def test_a_grant_says_so_if_it_ends_at_a_relay_that_does_not_list_its_onward_int
     roofs.play("a", story)
 
 
-def test_a_grant_for_a_public_address_that_its_gateway_has_never_routed_says_that_it_leaves_by_the_uplink(roofs):
+def test_a_grant_for_an_address_on_the_internet_says_that_it_leaves_by_the_uplink(roofs):
     behind_a_gateway(roofs, "10.64.7.0/24", "dev ppp0")
 
     async def story(client):
-        async with at_the_top(client, "news", "44.1.7.2") as sender:
+        async with at_the_top(client, "news", "9.9.9.9") as sender:
             assert (sender.grant.path, sender.grant.beyond) == (("a", "g"), "via ppp0")
 
     roofs.play("a", story)
 
 
-UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it knows only the prefixes that it has routed")
-
-
 @pytest.mark.parametrize(
-    "setting",
-    [pytest.param("", marks=UNTOLD, id="by default"), pytest.param('mesh_prefixes = ["44.1.0.0/16"]', id="told")],
+    ("setting", "upload", "dead_end"),
+    [("", Result.REFUSED, DeadEnd.UNLISTED), ('mesh_prefixes = ["44.1.0.0/16"]', Result.OK, DeadEnd.NO_ROUTE)],
+    ids=["by default", "told"],
 )
-def test_a_public_address_that_was_cut_off_before_the_gateways_first_start_is_unreachable(roofs, setting):
+def test_a_public_address_that_was_cut_off_before_the_gateways_first_start_is_refused(roofs, setting, upload, dead_end):
     """The relay of the household at 44.1.7.0/24 is switched off."""
     roofs.wire("a", "g")
     roofs.route("ag", "default")
     roofs["g"].namespace.join("ppp0", roofs.namespace(), "provider")
     roofs["g"].namespace.run("ip route add default dev ppp0")
-    config = roofs["g"].config
-    config.write_text(config.read_text().replace('kind = "linux"', f'kind = "linux"\n{setting}'))
+    configure_gateway(roofs, setting)
     roofs.start()
 
     async def story(client):
-        async with at_the_top(client, "upload", "9.9.9.9"):
-            assert (await client.start(stream("news", "44.1.7.2"))).result is Result.REFUSED
+        await until(lambda: roofs.status("a").get("neighbours"), "the gateway to be heard")
+        assert (await client.start(stream("upload", "9.9.9.9"))).result is upload
+        reply = await client.start(stream("news", "44.1.7.2"))
+        assert (reply.result, reply.cause.dead_end) == (Result.REFUSED, dead_end)
 
     roofs.play("a", story)
 

@@ -72,6 +72,7 @@ class Flow:
         "further_route",
         "is_known_broken",
         "is_last_relay",
+        "is_unconfirmed",
         "moved",
         "next_hop",
         "opened",
@@ -96,6 +97,7 @@ class Flow:
         self.is_last_relay = next_hop == relay  # or else if it goes on by a tail
         self.dead_end: DeadEnd | UnsetType = UNSET  # why it has no next hop
         self.beyond: str | None = None  # see `Route`. Only the last relay has it
+        self.is_unconfirmed = False  # see `Unconfirmed`
         self.sender = sender  # the neighbour that it came from, unless this is its home
         self.target: Peer | None = None  # the neighbour or the tail that it goes on to
         self.channel = self.owner = 0  # those of the link to `target`. The owner is 0 while the relay has no steward
@@ -188,12 +190,13 @@ class Flow:
         gaps = further.gaps[:MAX_HOPS] if further else ()
         gaps = (self.relay, *gaps) if self.crosses_a_gap else gaps
         delay_ms, beyond = self.onward_delay_ms, further.beyond if further else self.beyond
+        lost_at = (further.lost_at if further else None) or (self.relay if self.is_unconfirmed else None)
         course = path, stamps, self.tail, gaps, beyond
         if old is None or course != (old.path, old.stamps, old.tail, old.gaps, old.beyond):
             name = self.opened.slot, self.opened.serial
             self.route = Route(*name, next_serial(), path, stamps, self.step_kbps, self.tail, gaps, delay_ms, beyond)
-        elif delay_ms != old.delay_ms:  # It keeps its version, so that its reservations stand.
-            self.route = replace(old, delay_ms=delay_ms)
+        if self.route and (delay_ms, lost_at) != (self.route.delay_ms, self.route.lost_at):
+            self.route = replace(self.route, delay_ms=delay_ms, lost_at=lost_at)  # Its version and reservations stand.
 
     @property
     def delay_to_next_hop_ms(self) -> int:

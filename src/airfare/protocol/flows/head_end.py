@@ -51,6 +51,7 @@ class HeadEnd:
         self.tail: str | None = None  # by which that goes on from its last relay
         self.gaps: tuple[str, ...] = ()  # see `Route`
         self.beyond: str | None = None  # likewise
+        self.lost_at: str | None = None  # likewise
         self.block = Block()
         self._transit, self._peers, self._policy, self._wake = transit, transit.peers, policy, wake
         self._source = Source()
@@ -234,6 +235,7 @@ class HeadEnd:
                     self._route, self._found_at = report.path, self._now
                     if onward := report.path[1:]:
                         self._lease = self._transit.pulses.hold_lease(onward, self, self._wake)
+                self.lost_at = report.lost_at
                 self._judge_delay(report)
         if urgency >= Urgency.URGENT:
             self._wake.hurry()

@@ -119,6 +119,7 @@ class Route(Value, frozen=True, omit_defaults=True, tag=ROUTE):
     gaps: Path = ()  # the relays whose links cross routers that run no relay
     delay_ms: Milliseconds = 0  # the time that news takes from the last relay to here, if the path may be too slow
     beyond: Name | None = None  # the router outside the mesh to which the last relay hands its packets
+    lost_at: Name | None = None  # the last relay that has yet to see its packets arrive again, after a loss
 
     @property
     def key(self) -> Key:

@@ -6,7 +6,7 @@ from msgspec import UNSET, UnsetType
 
 from airfare.model.stream import DeadEnd
 from airfare.protocol.flows.messages import Open
-from airfare.protocol.ports import Handover, NextHop, RouteQuery
+from airfare.protocol.ports import Handover, NextHop, RouteQuery, Unconfirmed
 from airfare.protocol.wire.packets import unpack
 
 
@@ -14,11 +14,19 @@ class Way(NamedTuple):
     next_hop: str | None
     dead_end: DeadEnd | UnsetType = UNSET  # why there is none
     beyond: str | None = None  # the router to which this relay, as the last, hands the packets
+    is_unconfirmed: bool = False  # see `Unconfirmed`
 
 
 def next_hop_of(opened: Open, relay: str, look_up: NextHop, max_hops: int) -> Way:
     terms, path = opened.terms, opened.path
     next_hop = look_up(RouteQuery(terms.to, path[-1] if path else None, unpack(terms.packets), needs_capacity=True))
+    if isinstance(next_hop, Unconfirmed):
+        return _way(opened, relay, next_hop.next_hop, max_hops)._replace(is_unconfirmed=True)
+    return _way(opened, relay, next_hop, max_hops)
+
+
+def _way(opened: Open, relay: str, next_hop: str | Handover | DeadEnd | None, max_hops: int) -> Way:
+    terms, path = opened.terms, opened.path
     if isinstance(next_hop, Handover):
         return Way(relay, beyond=next_hop.way) if path else Way(None, DeadEnd.LOCAL)
     is_too_far = isinstance(next_hop, str) and len(path) >= max_hops

@@ -27,7 +27,7 @@ from airfare.protocol.flows.flow import Flow
 from airfare.protocol.flows.leeway import Leeway
 from airfare.protocol.flows.messages import ASK, OFFER, OPEN, ROUTE, Ask, Offer, Open, Route, Wish, distance_of
 from airfare.protocol.flows.pulses import Pulses
-from airfare.protocol.flows.routing import next_hop_of
+from airfare.protocol.flows.routing import Way, next_hop_of
 from airfare.protocol.flows.stamps import stamps_so_far
 from airfare.protocol.flows.tally import Tally
 from airfare.protocol.flows.urgency import ask_urgency, offer_urgency
@@ -118,9 +118,9 @@ class Transit:
         return len(self._flows)
 
     def open(self, opened: Open, ask: Ask, upstream: Upstream, sender: Peer | None = None) -> Flow:
-        next_hop, dead_end, beyond = next_hop_of(opened, self.peers.name, self._next_hop, self.max_hops)
-        flow = Flow(self.peers.name, next_hop, opened, ask, sender)
-        flow.dead_end, flow.beyond = dead_end, beyond
+        way = next_hop_of(opened, self.peers.name, self._next_hop, self.max_hops)
+        flow = Flow(self.peers.name, way.next_hop, opened, ask, sender)
+        flow.dead_end, flow.beyond, flow.is_unconfirmed = way.dead_end, way.beyond, way.is_unconfirmed
         self._flows[flow] = wiring = Wiring(upstream)
         self._join_link(flow, wiring)
         self.tally.on_changed(flow)
@@ -220,11 +220,18 @@ class Transit:
         self._to_update.add([flow for peer in silent for flow in self._to[peer].values()])
 
     def reroute(self) -> None:
-        attached = [flow for flow, wiring in self._flows.items() if wiring.upstream]
-        moved = [flow for flow in attached if not flow.moved and self._has_moved(flow)]
-        for flow in moved:
-            flow.moved = True
-        self._to_update.add(moved)
+        changed = []
+        for flow, wiring in self._flows.items():
+            if flow.moved or not wiring.upstream:
+                continue
+            way = next_hop_of(flow.opened, self.peers.name, self._next_hop, self.max_hops)
+            if self._has_moved(flow, way):
+                flow.moved = True
+                changed.append(flow)
+            elif way.next_hop and way.is_unconfirmed != flow.is_unconfirmed:
+                flow.is_unconfirmed, wiring.route_is_stale = way.is_unconfirmed, True
+                changed.append(flow)
+        self._to_update.add(changed)
 
     # Updates from neighbours
 
@@ -437,11 +444,10 @@ class Transit:
             return not (peers.follows_a_pause and (peers.linked_to(flow.next_hop) or not peers.by_name))
         return flow.dead_end is not DeadEnd.LOOKING
 
-    def _has_moved(self, flow: Flow) -> bool:
+    def _has_moved(self, flow: Flow, way: Way) -> bool:
         """Whether the flow now has another next hop, or another link to the same one."""
-        next_hop, dead_end, beyond = next_hop_of(flow.opened, self.peers.name, self._next_hop, self.max_hops)
-        if (next_hop, dead_end, beyond) != (flow.next_hop, flow.dead_end, flow.beyond):
-            return dead_end is not DeadEnd.LOOKING or not flow.next_hop
+        if (way.next_hop, way.dead_end, way.beyond) != (flow.next_hop, flow.dead_end, flow.beyond):
+            return way.dead_end is not DeadEnd.LOOKING or not flow.next_hop
         peer = self.peers.linked_to(flow.next_hop)
         link = flow.target, flow.channel, flow.crosses_a_gap
         return bool(peer and peer.link and link != (peer, peer.link.channel, peer.link.is_gap))

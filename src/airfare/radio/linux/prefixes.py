@@ -21,6 +21,7 @@ class MeshPrefixes(SavedFile):
     def __init__(self, path: Path | None = None, configured: Iterable[str] = ()) -> None:
         """They are saved at `path`, since a household may stay cut off while its gateway restarts."""
         super().__init__(path)
+        self.are_listed = True  # whether the operator has said which they are, so that all others are the internet's
         self.configure(configured, Households())
         self._learned: dict[Network, None] = {}  # the most lately routed last
         self._lengths: set[tuple[int, int]] = set()  # with their IP versions

@@ -151,6 +151,6 @@ def _undeclared(inward: Sequence[TableEntry], covered: Sequence[Network]) -> Ite
         known = [*covered, *(each for each in kernel.discarded_prefixes() if each.prefixlen > LONGEST_DEFAULT)]
     public = (entry.prefix for entry in inward if is_public(entry))
     if prefix := next((each for each in public if not any(each[0] in wider for wider in known)), None):
-        fact = f"the mesh has public addresses, such as {prefix}. One that this gateway has never had a route to"
-        fact += " is taken to be on the internet"
+        fact = f"the mesh has public addresses, such as {prefix}, which this gateway cannot tell from the"
+        fact += " internet's until it has had a route to them"
         yield Finding(Level.WARN, "routes", fact, "List the mesh's public prefixes in radio.mesh_prefixes.")

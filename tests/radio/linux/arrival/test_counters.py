@@ -28,6 +28,7 @@ def lost_after(bench, monkeypatch):
         clock, found = SimpleNamespace(now=0.0), []
         monkeypatch.setattr(watch, "time", SimpleNamespace(monotonic=lambda: clock.now))
         routing = SimpleNamespace(queries=set(queries), hop_of=lambda _: None, note_news=lambda: None)
+        routing.unconfirmed, routing.version = set(), 0
         reports = {(each.previous_hop, counters.Key.of(each).digest()): reported for each in queries}
 
         async def story(enforcer):

@@ -35,11 +35,18 @@ def test_a_stream_that_has_just_been_dropped_is_tried_again_within_seconds_and_a
     assert stalls_s[0] == 2 and stalls_s[-5:] == [7] * 5 and max(stalls_s) == 7
 
 
+def test_a_dropped_stream_is_unmended_through_its_tries_until_it_has_been_idle_for_30_s():
+    loss = Loss("udp")
+    for now in readings(2):
+        loss.note_missing(now, 25, 0)
+    assert [(loss.stalls(now), loss.is_unmended(now)) for now in (3, 5, 31, 32)] == [(1, 1), (0, 1), (0, 1), (0, 0)]
+
+
 def test_one_packet_that_leaves_ends_the_stall():
     loss = Loss("udp")
     assert [loss.note_missing(now, 25, 0) or loss.stalls(now) for now in readings(2)][-1]
     loss.note_departure(2.5)
-    assert not loss.stalls(2.5)
+    assert not (loss.stalls(2.5) or loss.is_unmended(2.5))
 
 
 @pytest.mark.parametrize("idle_s", [0.5, 1, 5, 20])

@@ -46,7 +46,13 @@ def test_a_stream_stalls_for_as_long_as_a_firewall_on_its_path_drops_its_packets
             await until(has_stalled_there, "the stall", PATIENCE_S)
             roofs.namespace().feed("nft -f -", [roofs[relay].namespace.run("nft list ruleset")])
             roofs[relay].namespace.run("nft delete table inet wall")
-            await until(lambda: sender.grant.state is State.ACTIVE, "it to resume", PATIENCE_S)
+            await until(lambda: sender.grant.kbps, "its next try", PATIENCE_S)
+
+            def has_resumed():
+                traffic.send(0)
+                return sender.grant.state is State.ACTIVE
+
+            await until(has_resumed, "it to resume", PATIENCE_S)
 
     roofs.play("a", story)
 
@@ -59,13 +65,13 @@ def has_a_dead_end(sender):
 class Row:
     """A camera at the first of three rooftops sends its base layer, while it may, to a viewer behind the last."""
 
-    def __init__(self, roofs, relays="ABC", observer=None):
+    def __init__(self, roofs, relays="ABC", observer=None, *, may_count=False):
         self.roofs = roofs
         chain(roofs, relays)
         self.camera, self.source = household(roofs, "cba", 1)
         self.viewer, self.address = household(roofs, "abc", 7)
         if observer:
-            roofs.observe(observer)
+            roofs.observe(observer, may_count=may_count)
         start_relays(roofs, relays)
         self.traffic = roofs.traffic(self.camera, self.viewer, self.address)
         self.is_sending = True
@@ -87,8 +93,9 @@ class Row:
         before = len(self.traffic.arrivals())
         await until(lambda: len(self.traffic.arrivals()) > before + 100, "packets to arrive")
 
-    async def keep_replying(self):
+    async def keep_replying(self, from_port=0):
         with udp_socket(self.viewer, self.source) as out:
+            out.bind(("", from_port))
             while True:
                 with contextlib.suppress(OSError):
                     out.sendto(b"a receiver's report", (self.source, PORT + 1))
@@ -287,3 +294,57 @@ def test_a_stream_stalls_while_a_router_in_its_tail_has_a_route_of_the_type_unre
         await row.arrives()
 
     (row := Row(roofs, "Abc")).play(story)
+
+
+def test_a_stream_that_a_last_relay_drops_while_it_only_observes_is_active_at_no_try_until_it_arrives(roofs):
+    async def story():
+        wall(roofs["c"].namespace, "forward priority 0", f"udp dport {PORT} drop")
+        await row.stalls_at("c")
+        grants = []
+        await stays(lambda: grants.append(row.sender.grant) or grants[-1].state is State.STALLED, 8)
+        assert {each.kbps for each in grants} == {0, LADDER[0][0]}
+        roofs["c"].namespace.run("nft delete table inet wall")
+        await until(lambda: row.sender.grant.state is State.ACTIVE, "it to resume", PATIENCE_S)
+        await row.arrives()
+
+    (row := Row(roofs, observer="c", may_count=True)).play(story)
+
+
+def test_a_stream_whose_viewer_sends_reports_and_answers_no_ping_stalls_while_its_tail_drops_it_in_silence(roofs):
+    async def story():
+        replying = asyncio.create_task(row.keep_replying(PORT + 1))
+        await row.is_never_lost(6)
+        wall(roofs["c"].namespace, "prerouting priority 0", "drop")
+        await row.stalls_at("a")
+        await stays(lambda: row.sender.grant.state is State.STALLED, 4)
+        roofs["c"].namespace.run("nft delete table inet wall")
+        await until(lambda: row.sender.grant.state is State.ACTIVE, "it to resume", PATIENCE_S)
+        replying.cancel()
+
+    row = Row(roofs, "Abc")
+    for mute in row.viewer, roofs["c"].namespace:
+        mute.set("ipv4/icmp_echo_ignore_all", 1)
+    row.play(story)
+
+
+def test_tcp_streams_to_viewers_that_answer_no_ping_stall_together_when_their_routes_are_lost(roofs):
+    chain(roofs, "Abc")
+    viewers = [household(roofs, "abc", number) for number in range(1, 9)]
+    for mute in roofs["c"].namespace, *(viewer for viewer, _ in viewers):
+        mute.set("ipv4/icmp_echo_ignore_all", 1)
+    start_relays(roofs, "Abc")
+
+    async def story(client):
+        async with contextlib.AsyncExitStack() as stack:
+            senders, match = [], Match(protocol="tcp", destination_port=443)
+            for viewer, address in viewers:
+                senders.append(await stack.enter_async_context(Sender(client, address)))
+                await start(senders[-1], Stream(address, address, LADDER[:1], 0, match=match))
+                download(roofs, viewer, address)
+            await stays(lambda: not any(map(has_a_dead_end, senders)), 4)
+            roofs["b"].namespace.run("ip route flush root 10.64.0.0/16")
+            began = time.monotonic()
+            await until(lambda: all(map(has_a_dead_end, senders)), "all to stall", 25)
+            print(f"all stalled after {time.monotonic() - began:.1f} s")
+
+    roofs.play("a", story)

@@ -15,6 +15,7 @@ from itertools import product
 from typing import Self
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from airfare.protocol.ports import RouteQuery
 from airfare.radio.linux.datapath.channel import Channel
@@ -49,6 +50,7 @@ class Point(StrEnum):
     FROM_MESH = "from_mesh"  # from the stream's source, by a mesh interface
     LEFT = "left"  # to anywhere, this machine's programs included
     SENT = "sent"  # by a mesh interface, under a grant
+    ANSWERED = "answered"  # from the viewer, with the stream's ports the other way round
     RETURNED = "returned"  # from the viewer, whatever they are
 
 
@@ -75,6 +77,11 @@ class Key(Struct, frozen=True, cache_hash=True):
 
     def digest(self) -> bytes:
         return hashlib.blake2b(f"{self} {self.side}".encode(), digest_size=DIGEST_BYTES).digest()
+
+    def answers(self) -> list["Spot"]:
+        """RTP's reports have the next port."""
+        ports = {self.port, min(self.port + (self.protocol == "udp"), 65_535)}
+        return [replace(self, port=port).at(Point.ANSWERED) for port in ports]
 
     def at(self, point: Point, *fields: object) -> "Spot":
         if point is Point.RETURNED:
@@ -127,6 +134,8 @@ def _rules() -> Ruleset:
                 f"{key} @{Point.WATCHED}{suffix} update @{senders} {{ {ip} saddr }} jump offered",
                 f"{ip} saddr @{translated} {key} @{Point.LEFT}{suffix}",
             ]
+            back = f"{ip} saddr . meta l4proto . th {'dport' if side == 'sport' else 'sport'}"
+            rules["entering"].append(f"{back} @{Point.ANSWERED}{suffix}")
             rules["readdressed"].append(f"{key} @{Point.WATCHED}{suffix} goto offered")
             rules["offered"] += [
                 f'iifname < "!" {key} @{Point.LOCAL}{suffix}',

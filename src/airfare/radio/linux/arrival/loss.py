@@ -32,9 +32,12 @@ class Loss:
         self._last_at = now
         self._packets += max(entered, reported if now - self._left_at > REPORT_LAG_S else 0)
 
+    def is_unmended(self, now: float) -> bool:
+        """Whether its last packets were lost. A stream that has sent none for long is idle, and loses nothing."""
+        is_long_run = self._packets >= LEAST_PACKETS[self.protocol] and self._last_at - self._first_at >= LEAST_SPAN_S
+        return is_long_run and now - self._last_at < FORGET_S
+
     def stalls(self, now: float) -> bool:
-        """A stalled sender sends nothing that could show a repair, so the stream is tried again after a while."""
-        if self._packets < LEAST_PACKETS[self.protocol]:
-            return False
+        """A sender with no rate sends nothing that could show a repair, so the stream is tried again after a while."""
         span_s = self._last_at - self._first_at
-        return span_s >= LEAST_SPAN_S and now - self._last_at < min(max(span_s, SHORTEST_STALL_S), LONGEST_STALL_S)
+        return self.is_unmended(now) and now - self._last_at < min(max(span_s, SHORTEST_STALL_S), LONGEST_STALL_S)

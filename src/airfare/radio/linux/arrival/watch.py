@@ -1,9 +1,11 @@
 """Follows each stream's own packets, so that it is stalled whatever keeps them from arriving.
 
 A relay expects to pass on the packets that the previous relay reports having sent, and those that enter it from the
-stream's sender. If none of them leaves it, the stream has no route here. A relay that cannot count, such as one that
-only observes, hands the reports on, so the next one answers for both. Where a stream leaves the mesh, the machine that
-takes its packets must answer ARP or neighbour discovery. `replies` has the rule for a viewer behind plain routers.
+stream's sender. If none of them leaves it, the stream has no route here. It is then tried again, but stays unconfirmed
+until a packet leaves. A relay that may not count hands the reports on, so the next one answers for both.
+
+Where a stream leaves the mesh, the machine that takes its packets must answer ARP or neighbour discovery. `replies` has
+the rule for a viewer behind plain routers, and `feedback` the one for a viewer that acknowledges the stream.
 An idle stream loses nothing, and is never stalled.
 """
 
@@ -18,6 +20,7 @@ from dataclasses import dataclass, field
 from airfare.protocol.ports import RouteQuery
 from airfare.radio.linux.arrival.counters import Counters, Key, Point, Reading, Spot
 from airfare.radio.linux.arrival.exits import Exits
+from airfare.radio.linux.arrival.feedback import Feedback
 from airfare.radio.linux.arrival.loss import Loss
 from airfare.radio.linux.arrival.replies import Replies
 from airfare.radio.linux.arrival.reports import Reports
@@ -42,20 +45,25 @@ class _Watched:
     left: Spot
     sent: Spot
     loss: Loss
+    feedback: Feedback
+    answers: list[Spot]  # only beside its sender, since they may take another way back to any other relay
     returned: Spot | None = None  # once the stream has gone on by a tail
     replies: Replies = field(default_factory=Replies)
 
     @property
     def spots(self) -> list[Spot]:
-        return [self.key.at(Point.WATCHED), self.left, self.sent, *filter(None, (self.offered, self.returned))]
+        optional = filter(None, (self.offered, self.returned))
+        return [self.key.at(Point.WATCHED), self.left, self.sent, *self.answers, *optional]
 
     def take(self, now: float, reading: Reading, reported: int) -> bool:
         """Returns whether any of its packets has left."""
-        left = reading.packets(self.left)
+        left, entered = reading.packets(self.left), (self.offered and reading.packets(self.offered)) or 0
         if left:
             self.loss.note_departure(now)
-        elif left is not None and ((entered := (self.offered and reading.packets(self.offered)) or 0) or reported):
+        elif left is not None and (entered or reported):
             self.loss.note_missing(now, entered, reported)
+        if self.answers:
+            self.feedback.note(now, entered, sum(reading.packets(each) or 0 for each in self.answers))
         return bool(left)
 
 
@@ -110,6 +118,7 @@ class Watch:
 
     def _judge(self, now: float, reported: Mapping[tuple[str, bytes], int], reading: Reading | None) -> None:
         lost, busy_exits, (silent, absent) = set(), set(), self.doubted_viewers(now)
+        unconfirmed = set()
         onward: dict[bytes, tuple[RoutedHop | None, int]] = {}
         for query, each in self._streams.items():
             if each is None:
@@ -130,6 +139,8 @@ class Watch:
             elif sent and self._counters and _is_a_tail(self._routing.hop_of(query)):
                 each.returned = each.key.at(Point.RETURNED)
                 self._counters.add([each.returned])
+            if each.loss.is_unmended(now) or now >= each.feedback.ceased_at:
+                unconfirmed.add(query)
             if each.loss.stalls(now) or each.replies.is_cut_off:
                 lost.add(query)
             elif sent and (hop := self._routing.hop_of(query)):
@@ -137,6 +148,9 @@ class Watch:
                 onward[each.digest] = hop if hop == other else None, sent
         self._busy_exits = busy_exits
         self._note_lost(now, lost)
+        if unconfirmed != self._routing.unconfirmed:
+            self._routing.unconfirmed = unconfirmed
+            self._routing.version += 1
         self._report(onward)
 
     def _note_lost(self, now: float, lost: set[RouteQuery]) -> None:
@@ -173,7 +187,12 @@ class Watch:
         if (key := Key.of(query)) is None:
             return None
         spots = self._entrance(query, key), key.at(Point.LEFT), key.at(Point.SENT)
-        return _Watched(key, key.digest(), *spots, Loss(key.protocol))
+        answers = key.answers() if self._is_beside_sender(query) else []
+        return _Watched(key, key.digest(), *spots, Loss(key.protocol), Feedback(key.protocol), answers)
+
+    def _is_beside_sender(self, query: RouteQuery) -> bool:
+        source = _one_address(query.packets.source if query.packets else None)
+        return not (query.previous_hop or (source and (way := self._kernel.route(source)) and way.gateway))
 
     def _entrance(self, query: RouteQuery, key: Key) -> Spot | None:
         """Anyone can send to a viewer's port. So only packets with the sender's address, and from its side, count."""
