@@ -149,9 +149,9 @@ async def test_an_origin_that_does_not_know_the_title_still_serves_ranges_of_lon
     async with server(files) as url, origin(url, Home()) as player:
         assert await fetch(player, "/film.mp4", headers=VLC | {"Range": "bytes=26-"}) == film[26:]
         assert await fetch(player, "/film.ts", headers=VLC | {"Range": "bytes=188-563"}) == packets[188:564]
-        (title / "encrypted.ts").write_bytes(packets), (title / "segments.mp4").write_bytes(box(b"styp", bytes(99)))
-        for name in "encrypted.ts", "segments.mp4":
-            assert (await player.get(f"/{name}", headers=VLC | {"Range": "bytes=16-47"})).status == 206
+        assert await fetch(player, "/film.ts", headers=VLC | {"Range": "bytes=16-47"}) == packets[16:48]
+        (title / "segments.mp4").write_bytes(box(b"styp", bytes(99)))  # It shows no rate, and cannot play by itself.
+        assert (await player.get("/segments.mp4", headers=VLC | {"Range": "bytes=16-47"})).status == 404
 
 
 @pytest.mark.parametrize("name", ["recording.mp4", "recording.ts"])

@@ -124,6 +124,8 @@ def _kbps_of_range(ref: str, beginning: bytes, content: bytes) -> int | None:
         return 0 if b"moof" in beginning or b"sidx" in beginning else None
     elif ts.is_transport_stream(beginning[: 3 * ts.PACKET_BYTES]) or not _is_a_segment(ref, beginning):
         return 0
+    else:  # It is the rest of a segment whose download was interrupted.
+        size, duration_s = _stated(beginning)
     return _kbps(size, duration_s) if duration_s else None
 
 
