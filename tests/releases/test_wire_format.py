@@ -12,7 +12,10 @@ from airfare.protocol.transport.message import FORMAT
 from tests.releases.golden import GOLDEN, layout, said_in
 
 RELEASES = {folder: json.loads((folder / "release.json").read_text()) for folder in sorted(GOLDEN.iterdir())}
-OF_THIS_FORMAT = [folder for folder, release in RELEASES.items() if release["format"] == FORMAT]
+# A preview was never out, and is kept only for its store.
+OF_THIS_FORMAT = [
+    each for each, release in RELEASES.items() if release["format"] == FORMAT and "preview" not in each.name
+]
 
 pytestmark = pytest.mark.parametrize("folder", OF_THIS_FORMAT, ids=[folder.name for folder in OF_THIS_FORMAT])
 
