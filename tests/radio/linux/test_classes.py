@@ -198,7 +198,7 @@ def test_a_slow_streams_queue_holds_ten_frames(kbps):
 
 def test_a_player_that_rests_alone_in_its_pool_can_take_its_grant_back_at_once():
     classes, number = Classes(), STREAMS.start
-    film = Shaper(6300, layered=False, borrows=Borrowing.FIRST, pool="farm")
+    film = Shaper(6300, layered=False, borrows=Borrowing.FIRST, first_hop="farm")
     classes.change({number: film}, [number], Loans({number: Loan(ceiling_kbps=9000, expected_kbps=0)}))
     assert classes.tree[classes.tree[number].parent].ceiling_kbps >= film.kbps
 

@@ -3,6 +3,7 @@
 See linux/netfilter/nf_tables.h. The numbers of nftables' own attributes are big-endian.
 """
 
+import re
 import socket
 import struct
 import sys
@@ -21,6 +22,7 @@ _VERDICTS = {"drop": 0, "accept": 1, "continue": -1, "jump": -3, "goto": -4, "re
 _PROTOCOLS = {"tcp": socket.IPPROTO_TCP, "udp": socket.IPPROTO_UDP}
 _FAMILIES = {"ipv4": socket.AF_INET, "ipv6": socket.AF_INET6}
 _NAME_BYTES = 16
+_LIMITED = re.compile(r"(.*) limit rate over (\d+) bytes/second burst (\d+) bytes")
 _VALUES_LENGTH, _COUNTS = struct.Struct("=4xH"), struct.Struct(">Q4xQ")  # the first of an element, and the last
 _ONLY_A_COUNTER = attribute(_EXPRESSION, text(1, "counter") + attribute(2, attribute(1, bytes(8)) * 2))[: -_COUNTS.size]
 
@@ -66,11 +68,16 @@ class Encoder:
         self._has_intervals = "interval" in options
 
     def encode(self, key: str, value: str = "") -> bytes:
-        """Without a `value`, it names an element to delete. Raises ValueError if either does not fit its type."""
+        """Without a `value`, it names an element to delete. Raises ValueError if either does not fit its type.
+
+        A key may end in "limit rate over N bytes/second burst M bytes", and then matches only the excess.
+        """
         try:
             data = nested(_DATA, self._data(value)) if value else b""
             if self._has_intervals:
                 return _interval(key, data)
+            if limited := _LIMITED.fullmatch(key):
+                return _element(self.key(limited[1]), data + _limit(int(limited[2]), int(limited[3])))
             return _element(self.key(key), data)
         except (KeyError, OSError, OverflowError) as error:
             raise ValueError(error) from error
@@ -123,6 +130,13 @@ def _interval(prefix: str, data: bytes) -> bytes:
     if after >> network.max_prefixlen:
         return _element(first, data)
     return _element(first, data) + _element(after.to_bytes(len(first)), attribute(_FLAGS, _INTERVAL_END.to_bytes(4)))
+
+
+def _limit(bytes_per_s: int, burst_bytes: int) -> bytes:
+    """Its attributes are the rate, its unit in seconds, the burst, that it counts bytes, and that it is inverted."""
+    sizes = {1: (bytes_per_s, 8), 2: (1, 8), 3: (burst_bytes, 4), 4: (1, 4), 5: (1, 4)}
+    settings = b"".join(attribute(kind, value.to_bytes(size)) for kind, (value, size) in sizes.items())
+    return nested(_EXPRESSION, text(1, "limit") + nested(2, settings))
 
 
 def _element(key: bytes, rest: bytes) -> bytes:

@@ -94,7 +94,7 @@ class Queue:
     async def read(self, numbers: Iterable[int]) -> None:
         """If that fails, the next check will find out why."""
         with contextlib.suppress(OSError):
-            counts = await self._read(list(numbers))
+            counts = await self._read([number for number in numbers if number in self._tree])
             self._counts.update((number, each) for number, each in counts.items() if number in self._tree)
 
     async def adopt(self) -> None:
@@ -109,6 +109,12 @@ class Queue:
         """Spares these left-over classes and their parents, which the next `apply` would delete."""
         kept = self.left_over.keys() & numbers
         self._overdue -= kept | {self.left_over[number] for number in kept}
+
+    def release(self, numbers: Iterable[int]) -> None:
+        """Has the next `apply` delete any of these that was kept, unless the tree now has it."""
+        for number in self.left_over.keys() & numbers:
+            del self.left_over[number]
+            self._overdue.add(number)
 
     async def apply(self) -> None:
         """A class that the kernel refuses is left out, so that it cannot take the others down with it."""
