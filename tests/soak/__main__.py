@@ -8,7 +8,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from airfare_lab.harness.namespace import what_is_missing
-from tests.soak.judge import complaints, mean
+from tests.soak.judge import call_complaints, complaints, mean
 from tests.soak.run import play
 from tests.soak.story import story_of
 
@@ -36,14 +36,15 @@ def main():
     return int(is_worse)
 
 
-def _report(seed, story, shaped, unshaped):
+def _report(seed, story, shaped_run, unshaped_run):
+    (shaped, shaped_calls), (unshaped, unshaped_calls) = shaped_run, unshaped_run
     print(f"\nseed {seed}:", ", ".join(f"{'-'.join(each.between)} {each.mbps} Mbps" for each in story.trunks))
     print(*story.faults, sep="\n")
     for number, home in enumerate(story.homes):
         busy = [second for spell in home.spells for second in spell]
         got, plain = (mean(run[number], busy or [0]) for run in (shaped, unshaped))
         print(f"{number} {home.use:8} at {home.at}: {got:6.0f} kbps, and {plain:6.0f} unshaped")
-    found = list(complaints(story.homes, shaped, unshaped))
+    found = [*complaints(story.homes, shaped, unshaped), *call_complaints(story.faults, shaped_calls, unshaped_calls)]
     print(*found or ["No household was worse off."], sep="\n")
     return bool(found)
 

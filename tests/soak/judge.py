@@ -4,7 +4,9 @@ Two runs of TCP never agree, and airfare prefers films on purpose. So a film mus
 transfer is compared with no more than an equal share of what all at its rooftop got unshaped, less what films gained.
 """
 
+import math
 from itertools import groupby
+from statistics import fmean
 
 from tests.soak.story import Use
 
@@ -12,6 +14,8 @@ WINDOW_S, STEP_S = 30, 10
 WINDOW_SHARE = {Use.FILM: 0.7, Use.DOWNLOAD: 0.5, Use.UPLOAD: 0.5}
 WHOLE_SHARE = {Use.FILM: 0.95, Use.DOWNLOAD: 0.75, Use.UPLOAD: 0.75}
 SILENCE_S = 5  # longer than unshaped, which is the time within which a dead relay frees its households
+CALL_WINDOW_S, CALL_LOSS, CALL_DELAY_S = 15, 0.01, 0.05
+RECOVERY_S = 5
 
 
 def complaints(homes, shaped, unshaped):
@@ -27,6 +31,27 @@ def complaints(homes, shaped, unshaped):
             silent_s, usual_s = (_longest_silence_s(run[number], spell) for run in (shaped, unshaped))
             if silent_s > max(usual_s, home.segment_s * (home.use is Use.FILM)) + SILENCE_S:
                 yield f"{who} got nothing for {silent_s} s, against {usual_s} s, after {spell.start} s"
+
+
+def call_complaints(faults, shaped, unshaped):
+    """Takes the delays of each call's packets in each second of both runs. That of a lost packet is infinite.
+
+    Away from faults, a call must meet the gate's promise. Over the whole run, it may lose little more than unshaped.
+    """
+    troubled = {at for each in faults for at in range(each.seconds.start - 1, each.seconds.stop + RECOVERY_S)}
+    for name, seconds in shaped.items():
+        whole = range(len(seconds))
+        if (lost := _lost(seconds, whole)) > (usual := _lost(unshaped[name], whole)) + CALL_LOSS:
+            yield f"{name} lost {lost:.1%} in all, against {usual:.1%}"
+        for window in (range(at, at + CALL_WINDOW_S) for at in whole[RECOVERY_S : -CALL_WINDOW_S : CALL_WINDOW_S // 3]):
+            delays = sorted(each for second in window for each in seconds[second])
+            lost, p95_s = _lost(seconds, window), delays[len(delays) * 95 // 100]
+            if troubled.isdisjoint(window) and (lost >= CALL_LOSS or p95_s > CALL_DELAY_S):
+                yield f"{name} lost {lost:.1%}, with a p95 of {p95_s:.3f} s, from {window.start} to {window.stop} s"
+
+
+def _lost(seconds, window):
+    return fmean(delay_s == math.inf for second in window for delay_s in seconds[second])
 
 
 def mean(kbps, seconds):

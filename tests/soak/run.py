@@ -9,11 +9,12 @@ import threading
 import time
 
 from airfare_lab.packets.mesh import Mesh
+from airfare_lab.packets.receivers import Call
 from airfare_lab.packets.script import Habit, Plan, Script
 from tests.radio.linux.traffic import Download
 from tests.soak.story import GATEWAY, Trouble, Use
 
-BUFFER_S = 12
+BUFFER_S, LAST_PACKETS_S = 12, 3
 FIRST_PORT = 8000
 CUBIC = b"cubic"
 
@@ -57,7 +58,7 @@ class Film:
 
 
 def play(story, folder, is_shaped):
-    """Returns the kbps of each household in each second."""
+    """Returns the kbps of each household in each second, and the delays of each call's packets in each second."""
     folder.mkdir(parents=True)
     plans = tuple(Plan(home.at, Habit.WATCH) for home in story.homes)
     with contextlib.ExitStack() as stack:
@@ -74,8 +75,24 @@ class _Run:
         if self._is_shaped:
             await self._mesh.start_airfare()
         self._began_at = time.monotonic()
-        _, *rates = await asyncio.gather(self._cause_faults(), *map(self._live, range(len(self._story.homes))))
-        return rates
+        living = asyncio.gather(*map(self._live, range(len(self._story.homes))))
+        calling = asyncio.gather(*(self._call(each, way) for each in self._story.callers for way in ("to", "from")))
+        _, rates, calls = await asyncio.gather(self._cause_faults(), living, calling)
+        return rates, dict(calls)
+
+    async def _call(self, number, way):
+        mesh, household, began_at = self._mesh, self._mesh.households[number], time.time()
+        ends = (mesh.internet, household.namespace, household.address)
+        ends = ends if way == "to" else (household.namespace, mesh.internet, mesh.server_address)
+        call = Call(*ends, port=FIRST_PORT + number)
+        talking = asyncio.create_task(call.talk())
+        await self._until(self._story.seconds + LAST_PACKETS_S)
+        talking.cancel()
+        seconds = [[] for _ in range(self._story.seconds)]
+        for sent_at, delay_s in call.delays.items():
+            if (second := int(sent_at - began_at)) < len(seconds):
+                seconds[second].append(round(delay_s, 4))
+        return f"the call {way} household {number}", seconds
 
     async def _until(self, second):
         await asyncio.sleep(self._began_at + second - time.monotonic())

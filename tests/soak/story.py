@@ -6,11 +6,13 @@ internet - town - ridge -+- farm
 
 import random
 from enum import StrEnum, auto
+from itertools import pairwise
 from typing import NamedTuple
 
 from airfare_lab.packets.script import Trunk
 
 GATEWAY, HUB, VILLAGES = "town", "ridge", ("farm", "mill")
+SILENCE_EVERY_S = 12  # Between some faults, a link falls silent for a second this often.
 
 
 class Use(StrEnum):
@@ -54,6 +56,7 @@ class Story(NamedTuple):
     trunks: list[Trunk]
     homes: list[Home]
     faults: list[Fault]
+    callers: list[int]  # the numbers of the households that also call, in both directions and all the time
 
 
 def story_of(seed, seconds):
@@ -81,4 +84,12 @@ def story_of(seed, seconds):
     trunks = [Trunk((GATEWAY, HUB), chance.choice((25, 40, 60))), *branches]
     uses = Use.FILM, Use.DOWNLOAD, Use.UPLOAD
     homes = [home(trunk, use) for trunk in branches for use in (*uses, chance.choice(uses))]
-    return Story(seconds, trunks, homes, [fault(spell) for spell in spells((1, 50), (20, 50))[:-1]])
+    faults = [fault(spell) for spell in spells((1, 50), (20, 50))[:-1]]
+    silences = [
+        Fault(range(at, at + 1), Trouble.OUTAGE, GATEWAY, "", trunk)
+        for before, after in pairwise(faults)
+        if chance.random() < 0.5 and (trunk := chance.choice(trunks))
+        for at in range(before.seconds.stop + SILENCE_EVERY_S, after.seconds.start - 1, SILENCE_EVERY_S)
+    ]
+    callers = [number for number, each in enumerate(homes) if each.use is not Use.FILM and number % 4 < len(uses)]
+    return Story(seconds, trunks, homes, sorted(faults + silences, key=lambda each: each.seconds.start), callers)
