@@ -40,7 +40,7 @@ class FluidGate:
     def __init__(self, stated_kbps, households):
         self.counters = Counters()
         self.tree = Tree(CURVES, self.counters)
-        self.learning = Learning(self.tree, self.counters)
+        self.learning = Learning(self.tree)
         for number in range(households):
             address = ip_address(f"10.64.0.{number + 1}")
             self.tree.place(ListedHousehold("", (f"{address}/32",)), address, [Hop("sector", (stated_kbps, math.inf))])

@@ -9,7 +9,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from airfare.gate.listing import MAX_BYTES, MAX_LISTED, BadListing, parse_listing
+from airfare.gate import listing
+from airfare.gate.listing import MAX_BYTES, MAX_LISTED, BadListing
 from airfare.gate.settings import Pool
 from airfare.model.households import Households, ListedHousehold
 
@@ -22,6 +23,10 @@ VILLAGE = [
     ListedHousehold('Müller, "Old" Mill; rear', ("10.64.7.0/24", "fd64:0:0:700::/56"), 2500, weight=1.5),
     ListedHousehold("#2 Church Lane", ("10.64.8.9/32",)),
 ]
+
+
+def parse_listing(*arguments):
+    return listing.parse_listing(*arguments).households
 
 
 def many(count):
@@ -65,8 +70,8 @@ def test_the_devices_of_a_libreqos_circuit_are_one_household():
     )
     prefixes = "100.64.0.1/32", "100.64.0.14/32", "100.64.1.0/29", "fdd7:0:0:100::/56"
     assert parse_listing(f'# Made by a script, with an odd " in it\n#\n{LIBREQOS}{rows}'.encode()) == [
-        ListedHousehold("Mill, upper", prefixes, 10_500, 2000),
-        ListedHousehold("10", ("100.64.0.3/32",), 50_000, 5000),
+        ListedHousehold("Mill, upper", prefixes, 10_500, 2000, 1, 1000, 1000),
+        ListedHousehold("10", ("100.64.0.3/32",), 50_000, 5000, 1, 1000, 1000),
     ]
 
 
@@ -94,7 +99,8 @@ def test_the_devices_of_a_libreqos_circuit_are_one_household():
         (HEAD + "A,10.0.0.1,2,5,", "line 2: it has more cells than there are headings"),
         (HEAD + '"A,10.0.0.1,,\nB,10.0.0.2,,\n', "line 2: a quotation mark is missing"),
         (HEAD + "A,10.0.0.0/24,,\nB,10.0.0.9,,", "line 3: 10.0.0.9/32 overlaps 10.0.0.0/24, .* on line 2"),
-        (LIBREQOS + "7,A,1,,,,10.0.0.1,,1,1,10,2\n7,A,2,,,,10.0.0.2,,1,1,20,2", "line 3: its rates differ .* line 2"),
+        (LIBREQOS + "7,A,1,,,,10.0.0.1,,n/a,1,10,2", "line 2: the download min 'n/a' must be empty, or a number"),
+        ("name,prefixes,ceiling,weight,plain link\nA,10.0.0.1,,,nort", "line 2: the plain link 'nort' is not in"),
         (LIBREQOS + "7,A,1,,,,10.0.0.1", "line 2: it ends before"),
         (LIBREQOS + "7,Smith, John,1,,,,10.0.0.1,,1,1,100,20", "line 2: its cells are not under their headings"),
         (LIBREQOS + "7,Smith, John,1,,,,,fd00::1,1,1,100,20", "line 2: its cells are not under their headings"),
@@ -106,10 +112,10 @@ def test_a_bad_file_is_refused_with_its_line_and_reason(text, complaint):
         parse_listing(text.encode())
 
 
-@pytest.mark.parametrize(("encoding", "line"), [("cp1252", 3), ("utf-16", 1)])
-def test_a_file_in_another_encoding_is_refused_with_the_way_to_save_it(encoding, line):
-    with pytest.raises(BadListing, match=f'line {line}: it is not UTF-8 text.* "CSV UTF-8"'):
-        parse_listing(f"{HEAD}A,10.0.0.1,,\nÉcole,10.0.0.2,,\n".encode(encoding))
+@pytest.mark.parametrize(("encoding", "notes"), [("cp1252", 1), ("utf-16", 0)])
+def test_a_file_in_windows_encodings_is_read_and_a_guess_is_noted(encoding, notes):
+    contents = listing.parse_listing(f"{HEAD}École,10.0.0.2,,\n".encode(encoding))
+    assert (contents.households[0].name, len(contents.notes)) == ("École", notes)
 
 
 def test_a_file_past_the_limits_is_refused():

@@ -11,10 +11,10 @@ from hypothesis import strategies as st
 
 from airfare.gate.capacity import Capacity
 from airfare.gate.classes import terms_of, wanted_classes
-from airfare.gate.numbers import Direction
+from airfare.gate.numbers import FIRST_HOUSEHOLD_CLASS, Direction
 from airfare.gate.prices import Load
 from airfare.gate.shares import Group, Share, reprice
-from airfare.gate.tree import Hop, Tree
+from airfare.gate.tree import DRAIN_S, Hop, Tree
 from airfare.model.households import ListedHousehold
 from airfare.radio.linux.datapath.htb import Requests
 from airfare.radio.linux.datapath.tree import HeldTree
@@ -117,8 +117,10 @@ def test_the_classes_that_are_changed_one_by_one_are_always_those_that_are_wante
         for direction in Direction:
             groups = [link.groups[direction] for link in tree.links]
             wanted = wanted_classes(groups, (each.shares[direction] for each in tree.households.values()))
+            if kind != "wait" or number * STEP_S <= DRAIN_S:  # The classes of those that have left may remain.
+                wanted = dict(tree.classes[direction]) | wanted
             held[direction].change(tree.classes[direction], tree.classes[direction].take_changed())
             fresh = HeldTree(Requests(1), has_fq_codel=True)
             fresh.change(wanted, wanted)
             assert dict(tree.classes[direction]) == wanted
-            assert held[direction].known(range(6000)) == fresh.known(wanted)
+            assert held[direction].known(range(FIRST_HOUSEHOLD_CLASS + 200)) == fresh.known(wanted)

@@ -44,8 +44,12 @@ def check(
         raise UserError(f"{config}: {error}") from None
     try:
         read_tokens(settings.api)
-        found = describe(settings, read_keys(settings.key_file), read_listing(settings, households))
+        keys, listing = read_keys(settings.key_file), read_listing(settings, households)
     except ConfigError as error:
         raise UserError(str(error)) from None
-    typer.echo(f"{settings.name} is in order, with {found.households:,} listed households.")
+    found, links = describe(settings, keys, listing), len(listing.households.tree.links)
+    stated = f" and {links:,} stated links" if links else ""
+    typer.echo(f"{settings.name} is in order, with {found.households:,} listed households{stated}.")
+    for note in listing.notes:
+        typer.echo(note)
     typer.echo(f"Fingerprints: key {', '.join(found.keys)}; common settings {found.common}; own settings {found.own}.")

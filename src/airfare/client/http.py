@@ -40,6 +40,7 @@ from airfare.model.households import HouseholdAnswer, ListedHousehold
 from airfare.model.ladder import Kbps, Ladder
 from airfare.model.status import Problem, RelayStatus, SessionStatus, SettingsStatus
 from airfare.model.stream import BUSY, Reply, Result, Stream, is_own_number
+from airfare.model.tree import StatedLink
 
 CLOSING_S = 0.1  # for a WebSocket's closing handshake, which a silent home never finishes
 REPLY_STATUSES = (200, 404, 409, 410, 422, 428)
@@ -206,6 +207,9 @@ class Client:
 
     async def households(self) -> list[ListedHousehold]:
         return await self._ask("GET", "/v1/households", list[ListedHousehold])
+
+    async def stated_links(self) -> list[StatedLink]:
+        return await self._ask("GET", "/v1/stated-links", list[StatedLink])
 
     async def why_household(self, address_or_name: str) -> HouseholdAnswer:
         return await self._ask("GET", "/v1/households/why" + _query(search=address_or_name), HouseholdAnswer)

@@ -120,7 +120,7 @@ class Complaints:
         gate, radio = self._shell.gate.status, self._settings.config.radio
         if not (gate and gate.running and isinstance(radio, LinuxSettings)):
             return "and has no stream to show its bottleneck, because no gate runs here"
-        return gate.report.bottleneck_words(names_on_the_way(ip_address(to), radio))
+        return gate.report.bottleneck_words(names_on_the_way(ip_address(to), radio, self._settings.households))
 
     def _setback_words(self, setback: Setback | None) -> str:
         if setback is None:

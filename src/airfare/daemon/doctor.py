@@ -100,9 +100,11 @@ def _gate(config: Config) -> Iterator[Finding]:
     try:
         if config.gate:
             gate_setup(config)
+        listing = read_listing(config)
         if config.households:
-            count = len(read_listing(config).households.listed)
+            count = len(listing.households.listed)
             yield Finding(Level.OK, "config", f"{config.households_file} lists {count:,} household{'s' * (count != 1)}")
+        yield from (Finding(Level.OK, "config", note) for note in listing.notes)
     except ConfigError as error:
         yield Finding(Level.FAIL, "config", str(error), "See docs/gate.md.")
 

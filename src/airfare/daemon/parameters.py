@@ -57,11 +57,13 @@ class Unfinished(Exception):
     """A body is too slow, or too many others are. Its sender should ask again."""
 
 
-async def read_body(request: web.Request, shape: type[Body]) -> Body:
+async def read_body(request: web.Request, shape: type[Body], most_bytes: int = MAX_BODY_BYTES) -> Body:
+    if most_bytes != MAX_BODY_BYTES:
+        request = request.clone(client_max_size=most_bytes)
     try:
         return msgspec.json.decode(await _whole_body(request), type=shape)
     except web.HTTPRequestEntityTooLarge as error:
-        raise BadRequest(f"a body is at most {MAX_BODY_BYTES} bytes", "body", 413) from error
+        raise BadRequest(f"a body is at most {most_bytes} bytes", "body", 413) from error
     except web.RequestPayloadError as error:
         raise BadRequest("the body is cut short or badly encoded", "body") from error
     except (ValueError, RecursionError) as error:

@@ -14,12 +14,14 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from airfare.daemon.config import Config, ConfigError, Tokens, load_config, read_keys, read_tokens
-from airfare.gate.listing import MAX_BYTES, BadListing, parse_listing
+from airfare.gate.libreqos import NETWORK_FILE
+from airfare.gate.listing import MAX_BYTES, BadListing, Contents, parse_listing
 from airfare.model.households import Households, ListedHousehold
 from airfare.model.status import SettingsStatus
+from airfare.model.tree import StatedTree
 from airfare.radio.settings import LinuxSettings
 
-LAST_GOOD_FILE = "last-good-households.csv"  # in the data directory
+LAST_GOOD_FILE, LAST_GOOD_NETWORK = "last-good-households.csv", "last-good-network.json"  # in the data directory
 KEY_ROUNDS = 10_000
 REMEMBERED_ADDRESSES = 4096  # Each scrape of the metrics asks for the household of every stream.
 
@@ -28,7 +30,8 @@ log = logging.getLogger(__name__)
 
 class Listing(Struct, frozen=True):
     households: Households
-    digest: str  # It changes with the households.
+    digest: str  # It changes with the households and the stated links.
+    notes: tuple[str, ...] = ()  # on what the files have that was ignored or guessed
 
 
 class Settings:
@@ -130,7 +133,7 @@ def _digest(value: object) -> str:
 
 
 def read_listing(config: Config, copy: Path | None = None) -> Listing:
-    return _parse(config, _read(copy or config.households_file), copy or config.households_file)
+    return _parse(config, copy or config.households_file)[0]
 
 
 def _last_good_listing(config: Config, copy: Path) -> Listing:
@@ -141,26 +144,30 @@ def _last_good_listing(config: Config, copy: Path) -> Listing:
 
 
 def _accept_listing(config: Config) -> Listing:
-    listing = _parse(config, data := _read(config.households_file), config.households_file)
-    copy = config.data_dir / LAST_GOOD_FILE
-    try:
-        if not data:
-            copy.unlink(missing_ok=True)
-        elif not copy.exists() or copy.read_bytes() != data:
-            config.data_dir.mkdir(0o700, parents=True, exist_ok=True)
-            with (draft := copy.with_suffix(".new")).open("wb") as file:
-                file.write(data)
-                file.flush()
-                os.fsync(file.fileno())
-            draft.replace(copy)
-    except OSError as error:
-        log.log(logging.WARNING if data else logging.DEBUG, "cannot keep a copy of the households: %s", error)
+    listing, files = _parse(config, config.households_file)
+    for note in listing.notes:
+        log.warning("%s: %s", config.households_file, note)
+    for name in LAST_GOOD_NETWORK, LAST_GOOD_FILE:
+        try:
+            _keep(config.data_dir / name, data := files.get(name))
+        except OSError as error:
+            log.log(logging.WARNING if data else logging.DEBUG, "cannot keep a copy of the households: %s", error)
     return listing
 
 
-def _read(path: Path | None) -> bytes:
-    if path is None:
-        return b""
+def _keep(copy: Path, data: bytes | None) -> None:
+    if not data:
+        copy.unlink(missing_ok=True)
+    elif not copy.exists() or copy.read_bytes() != data:
+        copy.parent.mkdir(0o700, parents=True, exist_ok=True)
+        with (draft := copy.with_suffix(".new")).open("wb") as file:
+            file.write(data)
+            file.flush()
+            os.fsync(file.fileno())
+        draft.replace(copy)
+
+
+def _read(path: Path) -> bytes:
     try:
         with path.open("rb") as file:
             return file.read(MAX_BYTES + 1)
@@ -168,12 +175,30 @@ def _read(path: Path | None) -> bytes:
         raise ConfigError(f"households.file: cannot read {path}: {error.strerror}") from error
 
 
-def _parse(config: Config, data: bytes, path: Path | None) -> Listing:
+def _parse(config: Config, path: Path | None) -> tuple[Listing, dict[str, bytes]]:
+    """Also returns the files that it has read, by the names of their copies."""
+    own_links = config.radio.plain_links if isinstance(config.radio, LinuxSettings) else ()
+    files, contents = dict[str, bytes](), Contents([], [], ())
+
+    def read_network() -> bytes | None:
+        assert path
+        beside = path.with_name(LAST_GOOD_NETWORK if path.name == LAST_GOOD_FILE else NETWORK_FILE)
+        if os.path.lexists(beside):
+            files[LAST_GOOD_NETWORK] = _read(beside)
+        return files.get(LAST_GOOD_NETWORK)
+
     try:
-        listed = parse_listing(data, config.pools) if path else []
+        if path:
+            data = files[LAST_GOOD_FILE] = _read(path)
+            contents = parse_listing(data, config.pools, (each.name for each in own_links), read_network)
+        tree = StatedTree.of(contents.links, own_links, config.name)
     except BadListing as error:
         raise ConfigError(f"{path}, {error}") from error
-    return Listing(Households(listed), _digest(listed) if listed else "")
+    except ValueError as error:
+        raise ConfigError(str(error)) from error
+    households = Households(contents.households, tree)
+    everything = [*contents.households, *tree.links.values()]
+    return Listing(households, _digest(everything) if everything else "", contents.notes), files
 
 
 def without_a_restart(running: Config, wanted: Config) -> Config:

@@ -76,15 +76,17 @@ class _Spell:
 
 
 class Capacity:
-    def __init__(self, stated_kbps: float = math.inf, *, learns: bool = True) -> None:
+    def __init__(self, stated_kbps: float = math.inf, *, learns: bool = True, jitter_s: float = 0) -> None:
         self.stated_kbps, self.learns = stated_kbps, learns
+        self.most_kbps = stated_kbps  # lower if its radio says so
         self.kbps = stated_kbps  # what can be sent with no queue
         self.limit_kbps = stated_kbps  # lower while a queue drains
         self.households = 1.0  # how many are busy behind it
         self._spell: _Spell | None = None
         self._recent: deque[Sample] = deque(maxlen=2)
-        self._jitter_s, self._bends = 0.0, 0
-        self._found_kbps = math.inf
+        self.jitter_s, self._bends = jitter_s, 0
+        self.is_binding = False  # whether a learned limit is being used
+        self._found_kbps = self._told_kbps = math.inf
         self._rises_at = self._gave_up_at = self._deaf_until = -math.inf
         self._rising_s = 0.0
 
@@ -95,19 +97,37 @@ class Capacity:
     @property
     def _steadying_s(self) -> float:
         """The more jitter, the longer a rate must be measured."""
-        return 3 * JITTER_TIMES * self._jitter_s
+        return 3 * JITTER_TIMES * self.jitter_s
+
+    def is_a_queue(self, delay_s: float) -> bool:
+        return delay_s - JITTER_TIMES * self.jitter_s > CLEAR_S
 
     def restate(self, stated_kbps: float, *, learns: bool) -> None:
-        """What has been learned stays."""
-        is_learned = learns and self.kbps < self.stated_kbps
-        self.kbps = self.limit_kbps = min(self.kbps, stated_kbps) if is_learned else stated_kbps
-        self.stated_kbps, self.learns, self._spell = stated_kbps, learns, None
+        self.stated_kbps, self.learns = stated_kbps, learns
+        self.tell(self._told_kbps)
+
+    def tell(self, kbps: float) -> None:
+        """Takes the radio's own figure. What has been learned stays, if it is lower."""
+        self._told_kbps, before_kbps = kbps, self.most_kbps
+        self.most_kbps = min(self.stated_kbps, max(kbps, LEAST_KBPS))
+
+        def within(old_kbps: float) -> float:
+            return min(old_kbps, self.most_kbps) if self.learns and old_kbps < before_kbps else self.most_kbps
+
+        self.kbps, self.limit_kbps = within(self.kbps), within(self.limit_kbps)
+        if self._spell:
+            self._spell.before_kbps = within(self._spell.before_kbps)
+
+    def start_counting_again(self) -> None:
+        """The totals in later samples have nothing to do with the earlier ones."""
+        self._spell, self.limit_kbps = None, self.kbps
+        self._recent.clear()
 
     def note(self, now: float, sample: Sample, later_kbit: float | None = None) -> bool:
         """`later_kbit` has entered the link since, if that is known. Returns whether the delay is a new baseline."""
         last = self._recent[-1] if self._recent else None
         self._note_jitter(sample)
-        sample = sample._replace(delay_s=sample.delay_s - JITTER_TIMES * self._jitter_s)
+        sample = sample._replace(delay_s=sample.delay_s - JITTER_TIMES * self.jitter_s)
         if not self.learns or now < self._deaf_until:
             return False
         if sample.delay_s <= CLEAR_S:
@@ -146,8 +166,8 @@ class Capacity:
         """One sharp bend, as at the start of a fade, counts for little."""
         if len(self._recent) == 2:
             bend_s = abs(self._recent[1].delay_s - (self._recent[0].delay_s + sample.delay_s) / 2)
-            bend_s, self._bends = min(bend_s, 4 * self._jitter_s + CLEAR_S), min(self._bends + 1, JITTER_SAMPLES)
-            self._jitter_s = min(self._jitter_s + (bend_s - self._jitter_s) / self._bends, MOST_JITTER_S)
+            bend_s, self._bends = min(bend_s, 4 * self.jitter_s + CLEAR_S), min(self._bends + 1, JITTER_SAMPLES)
+            self.jitter_s = min(self.jitter_s + (bend_s - self.jitter_s) / self._bends, MOST_JITTER_S)
         self._recent.append(sample)
 
     def _measure(self, now: float, spell: _Spell) -> None:
@@ -165,6 +185,7 @@ class Capacity:
         spell.has_grown, spell.is_certain = spell.has_grown or is_growing, spell.is_certain or is_growing
         self.kbps = min(SAFE_SHARE * spell.kbps, spell.before_kbps)
         self._found_kbps, self._rises_at, self._rising_s = spell.kbps, now + PAUSE_S, 0
+        self.is_binding = True
 
     def _end(self, spell: _Spell, clear: Sample) -> None:
         """A delay that went faster than the cut could have drained it shows that the link carries more."""
@@ -206,18 +227,19 @@ class Capacity:
     def _give_up(self, now: float, spell: _Spell) -> None:
         """Someone else's traffic fills the queue, so a cut would only hand the link to it."""
         if now < self._gave_up_at + DEAF_S:
-            self._deaf_until, spell.before_kbps = now + DEAF_S, self.stated_kbps
+            self._deaf_until, spell.before_kbps = now + DEAF_S, self.most_kbps
         self._gave_up_at = now
         self.undo()
 
     def _rise(self, seconds: float, kbit: float) -> None:
-        if self.kbps >= self.stated_kbps:
+        self.is_binding = self.kbps < self.most_kbps and kbit >= USED * self.kbps * seconds
+        if self.kbps >= self.most_kbps:
             return
         rise = IDLE_RISE
-        if kbit >= USED * self.kbps * seconds:
+        if self.is_binding:
             self._rising_s = min(self._rising_s + seconds, 10)
             rise = min(FIRST_RISE * RISE_GROWTH**self._rising_s, FASTEST_RISE)
             rise *= min(max(math.sqrt(AMPLE_KBPS * self.households / self.kbps), 0.7), 1.5)
-        self.kbps = min(self.kbps * math.exp(rise * min(seconds, 1)), self.stated_kbps)
-        if self.stated_kbps == math.inf and self.kbps > LIFTED * self._found_kbps:
+        self.kbps = min(self.kbps * math.exp(rise * min(seconds, 1)), self.most_kbps)
+        if self.most_kbps == math.inf and self.kbps > LIFTED * self._found_kbps:
             self.kbps = math.inf

@@ -25,6 +25,7 @@ BURST_S = 0.008
 CALL_BURST_S = 0.1  # for a key frame
 QUEUE_S, LEAST_QUEUE_PACKETS, MOST_QUEUE_PACKETS = 0.05, 48, 1536  # An offloaded packet can make 45 frames.
 FLOWS = 64
+LINK_LEVELS = 6  # HTB has eight, and a household takes two.
 RATE_STEP, TURN_STEP, LIMIT_STEP = 1.2, 1.1, 1.005  # Rounding to these spares most classes a change at most steps.
 
 
@@ -47,27 +48,28 @@ def wanted_classes(groups: Iterable[Group], shares: Iterable[Share]) -> dict[int
 
 def group_classes(group: Group) -> dict[int, HtbClass]:
     """A ceiling under what streams send would run up a debt, which HTB would collect from households for a minute."""
-    kbps = max(group.capacity.limit_kbps, (1 + LEAST_LEFT) * group.all_streams_kbps)
-    parent = link_class(group.parent.number) if group.parent else TOP
-    return _group_classes(group.number, parent, _stepped(min(kbps, UNLIMITED_KBPS), LIMIT_STEP))
+    kbps = max(group.own_portion * group.limit_kbps, (1 + LEAST_LEFT) * group.all_streams_kbps)
+    above = [each for each in group.path() if each is not group and not each.is_divided]
+    parent = link_class(above[0].number) if above else TOP
+    return _group_classes(group.number, parent, stepped(min(kbps, UNLIMITED_KBPS), LIMIT_STEP))
 
 
 def terms_of(share: Share) -> Terms:
     """Those of an idle household depend on nothing that changes."""
     group = share.group
-    idle = Terms(share.number, group.number, share.ceiling_kbps, share.weight)
+    idle = Terms(share.number, group.number, min(share.ceiling_kbps, share.held_to_kbps), share.weight)
     if not share.is_busy:
         return idle
     turn_share, calls_kbps = 1.0, LEAST_KBPS
     equal_kbps = min(share.weight * group.equal_kbps, share.ceiling_kbps, UNLIMITED_KBPS)
     if share.is_download and group.film_kbps < math.inf:
-        turn_share = group.download_kbps / group.film_kbps
+        turn_share = max(group.download_kbps / group.film_kbps, share.least_weight / share.weight)
     if share.calls_kbps >= BUSY_KBPS:  # They have a turn of their own, so the household's other turn is shorter.
         turn_share *= 1 - min(share.calls_kbps / max(equal_kbps, share.use_kbps), 1)
-        calls_kbps = _stepped(equal_kbps, RATE_STEP)
-    packets = _stepped(max(share.use_kbps * 125 * QUEUE_S / FRAME_BYTES / LEAST_QUEUE_PACKETS, 0.5), 2)
+        calls_kbps = stepped(equal_kbps, RATE_STEP)
+    packets = stepped(max(share.use_kbps * 125 * QUEUE_S / FRAME_BYTES / LEAST_QUEUE_PACKETS, 0.5), 2)
     queue_packets = min(round(2 * packets * LEAST_QUEUE_PACKETS), MOST_QUEUE_PACKETS)
-    return Terms(*idle[:4], _stepped(max(turn_share, 0.01), TURN_STEP), calls_kbps, queue_packets)
+    return Terms(*idle[:4], stepped(max(turn_share, 0.01), TURN_STEP), calls_kbps, queue_packets)
 
 
 def household_classes(terms: Terms) -> dict[int, HtbClass]:
@@ -101,6 +103,6 @@ def _class(
     return HtbClass(parent, kbps, most_kbps, burst, ceiling_burst, 0, max(round(turn_bytes), FRAME_BYTES), leaf)
 
 
-def _stepped(value: float, step: float) -> float:
+def stepped(value: float, step: float) -> float:
     """The highest power of `step` that is not above it."""
     return step ** math.floor(math.log(value, step) + 1e-9)

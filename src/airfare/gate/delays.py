@@ -8,6 +8,7 @@ import math
 from collections import deque
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
+from itertools import islice
 from typing import NamedTuple
 
 from airfare.gate.capacity import CLEAR_S
@@ -18,6 +19,8 @@ TRIES = 4  # with no answer, after which a witness is asked in another way
 MUTE_S = 30.0  # for which one that answers neither way is left alone
 LOST_S = 3.0
 STRAGGLER_S = 0.05  # for which a round waits for its other answer, beyond twice the time of its first
+DEAF_ROUNDS = 20  # in a row that have shown nothing, after which a link's delay is not known
+LOSS_WEIGHT = 0.02  # of each round
 BASELINE_S = 300.0  # The quickest round trip of the last one or two such spans is taken to have met no queue.
 
 
@@ -101,6 +104,13 @@ class Round:
     asked: int
     answers: list[tuple[Delays, Witness]] = field(default_factory=list)
     arrived: Totals | None = None  # upward, when its first answer was read
+    before: "Round | None" = None  # of the link before it, at the same moment
+    lacks_before: bool = False  # There is such a link, and it was not asked.
+
+    @property
+    def is_telling(self) -> bool:
+        """One queued answer of two shows nothing."""
+        return bool(self.answers) and (len(self.answers) == self.asked or not self.delays.is_queued)
 
     @property
     def delays(self) -> Delays:
@@ -114,49 +124,80 @@ class Round:
 
 
 class Panel:
-    """One link's witnesses, and the rounds that they have yet to answer."""
+    """One link's witnesses, and the rounds that they have yet to answer.
+
+    A member that is the panel of a further link stands for one of that link's witnesses.
+    """
 
     def __init__(self) -> None:
-        self.witnesses: Sequence[Witness] = ()
+        self.members: Sequence[Witness | Panel] = ()
         self.asked_at = self.heard_at = -math.inf
-        self._quickest: Witness | None = None
-        self._turn = 0
-        self._rounds: deque[Round] = deque()
+        self.latest: Round | None = None
+        self.delay_s = 0.0  # of the last round that showed it, both ways and from the gate
+        self.loss = 0.0  # the share of recent rounds that nobody has answered
+        self._quickest: Witness | Panel | None = None
+        self._turn, self._vain = 0, DEAF_ROUNDS
+        self._rounds: deque[tuple[Round, dict[Witness, Witness | Panel]]] = deque()
 
-    def begin(self, sent: Totals) -> tuple[Round, list[Witness]]:
-        chosen = [self._quickest] if self._quickest and self._quickest.mute_until <= sent.at else []
-        for _ in self.witnesses:
-            if len(chosen) == 2:
-                break
-            self._turn = (self._turn + 1) % len(self.witnesses)
-            if (witness := self.witnesses[self._turn]).mute_until <= sent.at and witness not in chosen:
-                chosen.append(witness)
-        for witness in chosen:
-            witness.ask(sent.at)
-        self.asked_at = sent.at
-        self._rounds.append(begun := Round(sent, len(chosen)))
-        return begun, chosen
+    @property
+    def is_heard(self) -> bool:
+        return self._vain < DEAF_ROUNDS
 
-    def seat(self, witnesses: Sequence[Witness]) -> None:
-        self.witnesses = witnesses
-        if self._quickest not in witnesses:
+    @property
+    def has_answers(self) -> bool:
+        return any(each.answers for each, _ in self._rounds)
+
+    def seat(self, members: "Sequence[Witness | Panel]") -> None:
+        self.members = members
+        if self._quickest not in members:
             self._quickest = None
 
+    def begin(self, sent: Totals, least: int = 1) -> tuple[Round, list[Witness]]:
+        """Nobody is asked unless at least so many may answer."""
+        chosen = dict(islice(self._speakers(sent.at), 2))
+        chosen = chosen if len(chosen) >= least else {}
+        for witness in chosen:
+            witness.ask(sent.at)
+        while self._rounds and sent.at > self._rounds[0][0].sent.at + 2 * LOST_S:
+            self._close(self._rounds.popleft()[0])
+        self.asked_at, self.latest = sent.at, Round(sent, len(chosen))
+        if chosen:
+            self._rounds.append((self.latest, chosen))
+        else:
+            self._vain = DEAF_ROUNDS
+        return self.latest, list(chosen)
+
     def finished(self, now: float) -> Iterator[Round]:
-        """Yields, in order, the rounds that have been answered. One queued answer of two shows nothing."""
-        while self._rounds:
-            first = self._rounds[0]
-            if not self._is_over(now, first):
-                return
-            self._rounds.popleft()
+        """Yields, in order, the rounds that show the delay."""
+        while self._rounds and self._is_over(now, self._rounds[0][0]):
+            first, members = self._rounds.popleft()
+            self._close(first)
             if first.answers:
-                self.heard_at, self._quickest = now, min(first.answers, key=lambda each: each[0].round_trip_s)[1]
-                if len(first.answers) == first.asked or not first.delays.is_queued:
-                    yield first
+                self._quickest = members[min(first.answers, key=lambda each: each[0].round_trip_s)[1]]
+            if first.is_telling:
+                self.heard_at, self.delay_s = now, first.delays.round_trip_s
+                yield first
+
+    def _speakers(self, now: float) -> "Iterator[tuple[Witness, Witness | Panel]]":
+        """The quickest member's witness, and then the others' in turn."""
+        quickest = self._quickest
+        for place in range(-1 if quickest else 0, len(self.members)):
+            self._turn += place >= 0
+            member = self.members[self._turn % len(self.members)] if place >= 0 else quickest
+            if member is None or (place >= 0 and member is quickest):
+                continue
+            witness = member if isinstance(member, Witness) else next(member._speakers(now), (None,))[0]
+            if witness and witness.mute_until <= now:
+                yield witness, member
+
+    def _close(self, first: Round) -> None:
+        self._vain = 0 if first.is_telling else self._vain + 1
+        self.loss += LOSS_WEIGHT * ((not first.answers) - self.loss)
 
     def _is_over(self, now: float, first: Round) -> bool:
-        if len(first.answers) == first.asked or now > first.sent.at + LOST_S:
+        if now > first.sent.at + LOST_S:
             return True
-        if first.arrived:
-            return not first.delays.is_queued or now > 2 * first.arrived.at - first.sent.at + STRAGGLER_S
-        return any(each.answers for each in self._rounds)
+        if not first.arrived:
+            return any(each.answers for each, _ in self._rounds)
+        is_whole = first.is_telling and (not first.before or first.before.is_telling or not first.delays.is_queued)
+        return is_whole or now > 2 * first.arrived.at - first.sent.at + STRAGGLER_S

@@ -1,53 +1,72 @@
 """Decides which links to probe, and turns the answers into their capacities. Nothing here does any I/O.
 
-A link's own delay is what its witnesses have met, less what its parent's router has. So a tower's queue is told from
-a sector's. Where no witness gives timestamps, a delay may be in either direction. It is then blamed on the uploads
-first, if there are any, and on the downloads only once slowing the uploads has not helped.
+A queue belongs to the link nearest to the gate whose witnesses all see it. A sector's witnesses are its households,
+and a tower's are one household of each sector. A link's own delay is what its witnesses have met, less what those of
+the link before it met at the same moment. What only one household sees is its own station's.
+
+Where no witness gives timestamps, a delay may be in either direction. It is then blamed on the uploads first, if there
+are any, and on the downloads only once slowing the uploads has not helped.
 """
 
 import math
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
+from heapq import nsmallest
 from typing import NamedTuple
 
-from airfare.gate.capacity import LEAST_KBPS, Sample
-from airfare.gate.delays import LOST_S, Delays, Round, Totals, Witness
+from airfare.gate.capacity import JITTER_TIMES, LEAST_KBPS, QUEUED_S, Sample
+from airfare.gate.delays import LOST_S, Delays, Panel, Round, Totals, Witness
+from airfare.gate.nodes import Link, Node, Station
 from airfare.gate.numbers import Direction
-from airfare.gate.tree import Counters, Link, Tree
+from airfare.gate.tree import Tree
 
 ROUND_S = 0.05  # between the rounds of a busy link
 QUIET_ROUND_S = 1.0
-MOST_ROUNDS_PER_S = 600  # in all. Beyond that, busy links take turns, but one that has a queue keeps its pace
+# A round has up to two probes, and an urgent one may need another of the link before it. More links take turns.
+MOST_URGENT, MOST_CALM = 32, 24  # in each `ROUND_S`
+MOST_QUIET = 40  # in each step
+ALERT_S = 1.0  # for which a link is urgent after a probe has waited
+WITNESS_S = 20.0  # for which a household is probed after it was last busy, since players rest
+STATION_DELAY_S, STATION_S = 0.03, 5.0  # A household that waits so much longer than another is probed for so long.
 HANDOVER_S = 1.0  # for the relay to hear of a new link, and to take its own queue for that link away
 UPLOADS_TRIAL_S, UPLOADS_CLEARED_S = 1.0, 5.0
+FADE, RECOVERY = 0.8, 0.95  # of a stated rate
+DELAY_WEIGHT = 0.2  # of each round, in the delay that is reported
 
 _NO_DELAYS = Delays(0, 0)
 
 
 class Question(NamedTuple):
     witness: Witness
-    link: Link
+    node: Node
     round: Round
+
+    @property
+    def link(self) -> Link:
+        return self.node if isinstance(self.node, Link) else self.node.parent
 
 
 @dataclass(slots=True)
 class _Notes:
-    """Of one link."""
+    """Of one link or station."""
 
     ready_at: float
-    delays: deque[tuple[float, Delays]] = field(default_factory=lambda: deque(maxlen=40))  # by when they were asked
+    urgent_until: float = -math.inf
+    round_trips_s: deque[float] = field(default_factory=lambda: deque(maxlen=40))
     arrived: deque[Totals] = field(default_factory=lambda: deque(maxlen=8))
     uploads_blamed_at: float = math.inf
     uploads_cleared_until: float = -math.inf
 
 
 class Learning:
-    def __init__(self, tree: Tree, counters: Counters) -> None:
-        self._tree, self._counters = tree, counters
-        self._notes: dict[Link, _Notes] = {}
-        self._busy: list[Link] = []
-        self._waiting: dict[Link, None] = {}  # those that have been answered since the last `learn`
+    def __init__(self, tree: Tree) -> None:
+        self._tree = tree
+        self._notes: dict[Node, _Notes] = {}
+        self._busy: dict[Node, None] = {}
+        self._urgent: dict[Node, None] = {}  # those of them that may have a queue, or are held to a learned limit
+        self._waiting: dict[Node, None] = {}  # those that have answers which are yet to be judged
+        self._asked_at = -math.inf
 
     @property
     def is_busy(self) -> bool:
@@ -55,102 +74,186 @@ class Learning:
 
     def step(self, now: float, seconds: float) -> Iterator[Question]:
         """After each step of the tree. It probes the quiet links, so that their baselines are known when they fill."""
-        self._notes = {
-            link: self._notes.get(link) or _Notes(now + HANDOVER_S) for link in self._tree.links if link.hop.learns
+        links = self._tree.links
+        for link in links:
+            _seat(now, link)
+            _note_fades(link, seconds)
+        ready_at = {node.hop.name: each.ready_at for node, each in self._notes.items() if isinstance(node, Link)}
+        notes: dict[Node, _Notes] = {
+            link: self._notes.get(link) or _Notes(ready_at.get(link.hop.name, now + HANDOVER_S))
+            for link in links
+            if link.hop.learns and link.is_in_use
         }
-        self._busy = [
-            link for link in self._notes if any(each.weights or each.all_streams_kbps for each in link.groups)
-        ]
-        for link in self._notes:
-            if now > link.panel.heard_at + LOST_S:
-                for group in link.groups:
-                    group.capacity.rest(seconds)
-            if link.panel.witnesses and now >= link.panel.asked_at + QUIET_ROUND_S:
-                yield from self._begin(now, link)
+        stations = (each for each in self._tree.stations if each.parent in notes and _needs_probes(now, each))
+        self._notes = notes | {each: self._notes.get(each) or _Notes(now) for each in stations}
+        self._busy = {node: None for node in self._notes if _is_busy(node)}
+        self._urgent = {node: None for node in self._busy if now < self._notes[node].urgent_until or _is_held(node)}
+        for node in self._notes:
+            if now > node.panel.heard_at + LOST_S:
+                for capacity in node.capacities:
+                    capacity.rest(seconds)
+        quiet = (node for node in self._notes if node not in self._busy and now >= node.panel.asked_at + QUIET_ROUND_S)
+        for node in _oldest(MOST_QUIET, quiet):
+            yield from self._begin(now, node, is_urgent=False)
 
     def due(self, now: float) -> Iterator[Question]:
-        gap_s = max(ROUND_S, len(self._busy) / MOST_ROUNDS_PER_S)
-        for link in self._busy:
-            waited_s = now - link.panel.asked_at + ROUND_S / 4
-            if waited_s >= gap_s or (waited_s >= ROUND_S and _is_queued(link)):
-                yield from self._begin(now, link)
+        if now < self._asked_at + 0.75 * ROUND_S:
+            return
+        self._asked_at = now
+        calm = _oldest(MOST_CALM, (node for node in self._busy if node not in self._urgent))
+        is_small = len(self._busy) <= MOST_CALM  # Then a fade's first answer counts too.
+        for node in *_oldest(MOST_URGENT, self._urgent), *calm:
+            yield from self._begin(now, node, is_urgent=is_small or node in self._urgent)
 
     def hear(self, now: float, question: Question, delays: Delays) -> None:
-        question.round.answers.append((delays, question.witness))
-        question.round.arrived = question.round.arrived or self._totals(now, question.link, Direction.UP)
-        self._waiting[question.link] = None
+        witness, node, asked = question
+        if asked.answers and isinstance(node, Link):
+            self._look_for_a_station(now, witness, delays.round_trip_s - asked.delays.round_trip_s)
+        asked.answers.append((delays, witness))
+        if asked.arrived is None and node in self._notes:
+            asked.arrived = self._tree.totals(now, node, Direction.UP)
+        self._waiting[node] = None
 
     def learn(self, now: float) -> None:
-        waiting, self._waiting = self._waiting, {}
-        for link in sorted(waiting.keys() & self._notes.keys(), key=lambda each: each.router is None):
-            limits = [group.capacity.limit_kbps for group in link.groups]
-            for finished in link.panel.finished(now):
-                self._judge(now, link, finished)
-            if limits != [group.capacity.limit_kbps for group in link.groups] and link in self._tree.links:
-                self._tree.write_link(link)
+        waiting, self._waiting = [node for node in self._waiting if node in self._notes], {}
+        for node in waiting:
+            limits = [each.limit_kbps for each in node.capacities]
+            for finished in node.panel.finished(now):
+                self._judge(now, node, finished)
+            if node.panel.has_answers:
+                self._waiting[node] = None
+            if limits != [each.limit_kbps for each in node.capacities]:
+                self._tree.write(node)
 
-    def _begin(self, now: float, link: Link) -> Iterator[Question]:
-        """Its parent's router is asked at the same moment, and first."""
-        if (parent := link.parent) and parent.router and parent in self._notes and parent.panel.asked_at < now:
-            yield from self._begin(now, parent)
-        begun, witnesses = link.panel.begin(self._totals(now, link, Direction.DOWN))
-        yield from (Question(witness, link, begun) for witness in witnesses)
-
-    def _judge(self, now: float, link: Link, finished: Round) -> None:
-        notes, sent, arrived, whole = self._notes[link], finished.sent, finished.arrived, finished.delays
-        assert arrived
-        if sent.at < notes.ready_at:
+    def _begin(self, now: float, node: Node, *, is_urgent: bool) -> Iterator[Question]:
+        """If it is urgent, the link before it is asked at the same moment, and first."""
+        if node.panel.asked_at == now:
             return
-        notes.delays.append((sent.at, whole))
+        before = self._before(node)
+        if before and is_urgent:
+            yield from self._begin(now, before, is_urgent=before in self._urgent or len(self._busy) <= MOST_CALM)
+        # An inner link's queue could not be told from that of its only branch which answers.
+        least = 2 if isinstance(node, Link) and node.children and not node.router else 1
+        begun, witnesses = node.panel.begin(self._tree.totals(now, node, Direction.DOWN), least)
+        begun.before = before.panel.latest if before and before.panel.asked_at == now else None
+        begun.lacks_before = before is not None and begun.before is None
+        yield from (Question(witness, node, begun) for witness in witnesses)
+
+    def _before(self, node: Node) -> Link | None:
+        """The nearest link toward the gate whose delay is being measured."""
+        link = node.parent
+        while link and not (link in self._notes and link.panel.is_heard):
+            link = link.parent
+        return link
+
+    def _look_for_a_station(self, now: float, witness: Witness, longer_s: float) -> None:
+        household = self._tree.witnessed.get(witness)
+        if longer_s < STATION_DELAY_S or household is None or household not in self._tree.busy:
+            return
+        link = household.link
+        is_one_of_several = link.hop.is_stated and link.hop.learns and len(link.panel.members) > 1
+        latest = link.panel.latest.delays.round_trip_s if link.panel.latest and link.panel.latest.answers else 0
+        jitter_s = JITTER_TIMES * sum(each.jitter_s for each in link.capacities)
+        if is_one_of_several and longer_s - max(latest, link.panel.delay_s) > STATION_DELAY_S + jitter_s:
+            station = self._tree.station(household)
+            station.needed_until = now + STATION_S
+            self._notes.setdefault(station, _Notes(now)).urgent_until = now + ALERT_S
+            self._busy[station] = self._urgent[station] = None
+
+    def _judge(self, now: float, node: Node, finished: Round) -> None:
+        notes, sent, arrived, whole = self._notes[node], finished.sent, finished.arrived, finished.delays
+        if arrived is None or sent.at < notes.ready_at:
+            return
+        down, up = node.capacities
+        if down.is_a_queue(whole.round_trip_s if whole.down_s is None else whole.down_s) or up.is_a_queue(whole.up_s):
+            notes.urgent_until, self._urgent[node] = now + ALERT_S, None
+            if finished.lacks_before or (finished.before and not finished.before.is_telling):
+                return
+        notes.round_trips_s.append(whole.round_trip_s)
         notes.arrived.append(arrived)
-        own = whole.beyond(self._delays_before(link, sent.at))
-        down, up = (group.capacity for group in link.groups)
+        own = whole.beyond(finished.before.delays if finished.before and finished.before.is_telling else _NO_DELAYS)
         is_blind = own.down_s is None
-        blames_uploads = is_blind and own.is_queued and self._blames_uploads(now, link, notes)
+        blames_uploads = is_blind and own.is_queued and self._blames_uploads(now, node, notes)
         if not own.is_queued:
             notes.uploads_blamed_at = math.inf
+        down_s = 0 if blames_uploads else own.round_trip_s if own.down_s is None else own.down_s
+        up_s = own.up_s if blames_uploads or not (is_blind and own.is_queued) else 0
         is_distance = False
         if not blames_uploads:
-            delay_s = own.round_trip_s if own.down_s is None else own.down_s
             left_at = sent.at + (whole.round_trip_s if own.down_s is None else whole.down_s or 0)
-            later_kbit = self._totals(now, link, Direction.DOWN).kbit - sent.kbit if own.is_queued else 0
-            is_distance = down.note(now, Sample(delay_s, sent.at, left_at, *sent[1:]), later_kbit)
+            later_kbit = self._tree.totals(now, node, Direction.DOWN).kbit - sent.kbit if own.is_queued else 0
+            is_distance = down.note(now, Sample(down_s, sent.at, left_at, *sent[1:]), later_kbit)
         if blames_uploads or not (is_blind and own.is_queued):
-            is_distance |= up.note(now, Sample(own.up_s, arrived.at - own.up_s, arrived.at, *arrived[1:]))
+            is_distance |= up.note(now, Sample(up_s, arrived.at - up_s, arrived.at, *arrived[1:]))
+        for meter, delay_s in zip(node.meters, (down_s, up_s), strict=True) if isinstance(node, Link) else ():
+            meter.delay_s = (
+                delay_s if meter.delay_s is None else meter.delay_s + DELAY_WEIGHT * (delay_s - meter.delay_s)
+            )
         if is_distance and blames_uploads:
             notes.uploads_cleared_until = now + UPLOADS_CLEARED_S
         elif is_distance:
-            for each in link.descendants():
-                for witness in [each.router] if each.router else (home.witness for home in each.households):
-                    witness.forget_baseline()
+            for witness in _witnesses_behind(node):
+                witness.forget_baseline()
 
-    def _blames_uploads(self, now: float, link: Link, notes: _Notes) -> bool:
+    def _blames_uploads(self, now: float, node: Node, notes: _Notes) -> bool:
         first, last = notes.arrived[0], notes.arrived[-1]
-        if now < notes.uploads_cleared_until or last.elastic_kbit - first.elastic_kbit <= LEAST_KBPS * (
-            last.at - first.at
-        ):
+        has_uploads = last.elastic_kbit - first.elastic_kbit > LEAST_KBPS * (last.at - first.at)
+        if now < notes.uploads_cleared_until or not has_uploads:
             return False
         notes.uploads_blamed_at = min(notes.uploads_blamed_at, now)
-        is_shrinking = notes.delays[-1][1].round_trip_s < 0.9 * max(each.round_trip_s for _, each in notes.delays)
+        is_shrinking = notes.round_trips_s[-1] < 0.9 * max(notes.round_trips_s)
         if now > notes.uploads_blamed_at + UPLOADS_TRIAL_S and not is_shrinking:
-            link.groups[Direction.UP].capacity.undo()
+            node.capacities[Direction.UP].undo()
             notes.uploads_cleared_until = now + UPLOADS_CLEARED_S
             return False
         return True
 
-    def _delays_before(self, link: Link, sent_at: float) -> Delays:
-        notes = self._notes.get(link.parent) if link.parent else None
-        earlier = (delays for at, delays in reversed(notes.delays) if sent_at - LOST_S < at <= sent_at) if notes else ()
-        return next(iter(earlier), _NO_DELAYS)
 
-    def _totals(self, now: float, link: Link, direction: Direction) -> Totals:
-        elastic = calls = 0
-        for each in link.descendants():
-            if each.households:
-                counts = self._counters.link_bytes(each.number, direction)
-                elastic, calls = elastic + counts.bulk + counts.streams, calls + counts.calls
-        return Totals(now, (elastic + calls) / 125, elastic / 125)
+def _seat(now: float, link: Link) -> None:
+    """Idle households answer probes too. On a stated link they show whether one busy household's queue is its own."""
+    if link.router:
+        link.panel.seat([link.router])
+        return
+    members: list[Witness | Panel] = [each.panel for each in link.children.values()]
+    homes = [each for each in link.households if each.witness.mute_until <= now]
+    recent = [each for each in homes if now < each.busy_at + WITNESS_S]
+    needs_idle = link.hop.is_stated and len(recent) < 2
+    link.panel.seat(members + [each.witness for each in (homes if needs_idle else recent)])
 
 
-def _is_queued(link: Link) -> bool:
-    return link.groups[0].capacity.is_queued or link.groups[1].capacity.is_queued
+def _note_fades(link: Link, seconds: float) -> None:
+    for meter, capacity in zip(link.meters, link.capacities, strict=True):
+        meter.delay_s = meter.delay_s if link.panel.is_heard else None
+        meter.queued_s += seconds * ((meter.delay_s or 0) > QUEUED_S + JITTER_TIMES * capacity.jitter_s)
+        was_faded = meter.is_faded
+        limit_kbps = (RECOVERY if was_faded else FADE) * capacity.stated_kbps
+        meter.is_faded = capacity.kbps < limit_kbps < math.inf
+        meter.fades += meter.is_faded and not was_faded
+        meter.least_kbps = min(meter.least_kbps, capacity.kbps) if meter.is_faded else meter.least_kbps
+
+
+def _oldest(count: int, nodes: Iterable[Node]) -> list[Node]:
+    return nsmallest(count, nodes, key=lambda each: each.panel.asked_at)
+
+
+def _is_busy(node: Node) -> bool:
+    if isinstance(node, Station):
+        return any(each.is_busy for each in node.household.shares)
+    return any(each.weights or each.all_streams_kbps for each in node.groups)
+
+
+def _is_held(node: Node) -> bool:
+    return any(each.is_queued or each.is_binding for each in node.capacities)
+
+
+def _needs_probes(now: float, station: Station) -> bool:
+    """One that only has a figure is probed as one of its sector's households."""
+    return now < station.needed_until or any(each.kbps < each.most_kbps for each in station.capacities)
+
+
+def _witnesses_behind(node: Node) -> Iterator[Witness]:
+    if isinstance(node, Station):
+        yield node.household.witness
+        return
+    for link in node.descendants():
+        yield from filter(None, (link.router, *(home.witness for home in link.households)))

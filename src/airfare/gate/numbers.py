@@ -3,7 +3,7 @@
 from enum import IntEnum
 
 MAJOR = 0xAFA  # the handle of the gate's HTB. No packet's priority names it, so only the classifier chooses a class
-LINKS = range(1, 0x800)
+LINKS = range(1, 0x1800)
 HOUSEHOLDS = range(1, 0x4001)
 FIRST_HOUSEHOLD_CLASS = 2 * LINKS.stop
 

@@ -53,12 +53,13 @@ class Records:
     def __init__(self, tree: Tree, recorder: Recorder) -> None:
         self._tree, self._recorder = tree, recorder
         self._sampled_at: float | None = None
-        self._words: dict[Household, list[int]] = {}  # as of the last sample
+        self._words: dict[Household, tuple[int, list[int]]] = {}  # its number and counters, as of the last sample
         self._probing: dict[Witness, _Probing] = {}
 
     def note_question(self, question: Question) -> None:
-        if (probing := self._probing.get(question.witness)) is None or probing.link is not question.link:
-            probing = self._probing[question.witness] = _Probing(question.link)
+        link = self._tree.witnessed.get(question.witness, question).link  # A tower's witnesses are its sectors'.
+        if (probing := self._probing.get(question.witness)) is None or probing.link is not link:
+            probing = self._probing[question.witness] = _Probing(link)
         probing.unanswered.append(question)
 
     def note_answer(self, question: Question, sent_at: float, arrived_at: float) -> None:
@@ -78,7 +79,7 @@ class Records:
             self._recorder.advance(unix_time, now - self._sampled_at)
             self._record(now - self._sampled_at)
         self._sampled_at = now
-        self._words = {household: household.words for household in self._tree.households.values()}
+        self._words = {each: (each.number, each.words) for each in self._tree.households.values()}
         witnesses = {each.witness for each in self._words} | {link.router for link in self._tree.links}
         self._probing = {witness: each for witness, each in self._probing.items() if witness in witnesses}
         for each in self._probing.values():
@@ -88,8 +89,8 @@ class Records:
         links = {link: self._link_sums(link) for link in self._tree.links}
         bottlenecks = [_bottlenecks(self._tree.links, direction) for direction in Direction]
         mbit = {link: [0.0, 0.0] for link in links}
-        for household, before in self._words.items():
-            if household.words is before or household.link not in links:
+        for household, (number, before) in self._words.items():
+            if household.words is before or household.number != number or household.link not in links:
                 continue
             listed, link = household.listed, household.link
             sums = self._recorder.sums(Subject(Kind.HOUSEHOLD, listed.prefixes[0]), listed.name)

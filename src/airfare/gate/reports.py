@@ -10,7 +10,9 @@ FADE = 0.9  # of the limit that was last reported
 
 
 def report_of(tree: Tree, trouble: str) -> GateReport:
-    return GateReport(len(tree.busy), links=tuple(map(_link, tree.links)), trouble=trouble)
+    return GateReport(
+        len(tree.busy), links=tuple(_link(each) for each in tree.links if each.is_in_use), trouble=trouble
+    )
 
 
 def is_urgent(old: GateReport, new: GateReport) -> bool:
@@ -29,10 +31,16 @@ def _link(link: Link) -> GateLink:
             round((group.load.kbps + group.all_streams_kbps) / PACE_HEADERS),
             float(f"{group.price:.3g}"),
             round(group.weights),
+            _payload_kbps(group.capacity.stated_kbps),
+            round(meter.kbps / PACE_HEADERS),
+            None if meter.delay_s is None else round(1000 * meter.delay_s, 1),
+            round(meter.queued_s),
+            meter.fades,
+            _payload_kbps(meter.least_kbps),
         )
-        for group in link.groups
+        for group, meter in zip(link.groups, link.meters, strict=True)
     )
-    return GateLink(link.hop.name, link.parent.hop.name if link.parent else None, down, up)
+    return GateLink(link.hop.name, link.parent.hop.name if link.parent else None, down, up, round(link.panel.loss, 3))
 
 
 def _payload_kbps(frames_kbps: float) -> int | None:

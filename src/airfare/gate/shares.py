@@ -34,6 +34,10 @@ class Group:
     cost: float = 1  # what one kbps here takes of the parent's capacity. It is more for a slower station
     streams_kbps: float = 0  # of the API, to the households that are directly in it
     price: float = 0
+    part: float = 1  # of the capacity that its own bytes get. The rest goes to slow stations, and to links on its air
+    is_divided: bool = False  # It is too deep for a class above its children's, so each has a `portion` of its limit.
+    portion: float = 1
+    own_portion: float = 1  # for the households that are directly in it
     # The rest follows from those, and from the shares. Rates are for a household whose weight is 1.
     path_price: float = 0
     film_kbps: float = math.inf
@@ -44,6 +48,18 @@ class Group:
     weights: float = 0  # of the busy households
     _capacities: deque[float] = field(default_factory=lambda: deque(maxlen=SETTLED_STEPS))
 
+    @property
+    def limit_kbps(self) -> float:
+        """The most that may be sent just now."""
+        kbps = self.part * self.capacity.limit_kbps
+        return min(kbps, self.portion * self.parent.limit_kbps) if self.parent and self.parent.is_divided else kbps
+
+    @property
+    def left_kbps(self) -> float:
+        """For households, once any queue has drained."""
+        kbps = self.part * self.capacity.kbps
+        return max(kbps - self.all_streams_kbps, LEAST_LEFT * kbps)
+
     def path(self) -> Iterator["Group"]:
         yield self
         if self.parent:
@@ -51,7 +67,7 @@ class Group:
 
     def reprice(self, curves: Curves, rounds: float) -> None:
         """Its parent must have been repriced first."""
-        left_kbps = max(self.capacity.kbps - self.all_streams_kbps, LEAST_LEFT * self.capacity.kbps)
+        left_kbps = self.left_kbps
         self._capacities.append(left_kbps)
         self.capacity.households = max(self.weights, 1)
         self.path_price = self.price = curves.next_price(self.price, self.load, left_kbps, rounds)
@@ -70,6 +86,8 @@ class Share:
     group: Group
     weight: float = 1
     ceiling_kbps: float = math.inf
+    least_weight: float = 0  # for its minimum rate, even as a download
+    held_to_kbps: float = math.inf  # if its weight calls for less than the shortest turn
     use_kbps: float = 0
     calls_kbps: float = 0  # that it offers
     _steady_s: float = 0

@@ -1,15 +1,25 @@
-"""The gate's links and households, and the classes that they call for in each direction. Nothing here does any I/O."""
+"""The gate's links and households, and the classes that they call for in each direction. Nothing here does any I/O.
+
+HTB cannot move a class, and drops the packets of one that it deletes. So a household that moves gets new classes, and
+the old ones stay until they have drained.
+"""
 
 import math
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, field
+from collections import deque
+from collections.abc import Sequence
+from copy import deepcopy
 from heapq import heappop, heappush
 from typing import NamedTuple, Protocol
 
+from airfare.gate.airtime import apportion, fitting_minimums, weigh
 from airfare.gate.capacity import Capacity
-from airfare.gate.classes import Terms, group_classes, household_classes, terms_of
+from airfare.gate.classes import LINK_LEVELS, Terms, group_classes, household_classes, terms_of
 from airfare.gate.classifier import HouseholdBytes, LinkBytes
-from airfare.gate.delays import Panel, Witness
+from airfare.gate.delays import Totals, Witness
+from airfare.gate.nodes import Hop as Hop
+from airfare.gate.nodes import Household as Household
+from airfare.gate.nodes import Link as Link
+from airfare.gate.nodes import Meter, Node, Station
 from airfare.gate.numbers import HOUSEHOLDS, LINKS, Direction
 from airfare.gate.prices import Curves
 from airfare.gate.shares import Group, Share, reprice
@@ -19,7 +29,7 @@ from airfare.radio.linux.datapath.tracked import Tracked
 from airfare.radio.linux.kernel import Address
 
 HEADERS = 1.045  # A plan counts payload, and HTB counts frames.
-WITNESS_S = 20.0  # for which a household is probed after it was last busy, since players rest
+DRAIN_S = 3.0
 
 
 class Counters(Protocol):
@@ -28,108 +38,143 @@ class Counters(Protocol):
     def link_bytes(self, link: int, direction: Direction) -> LinkBytes: ...
 
 
-class Hop(NamedTuple):
-    """What is known of one link on a household's way, without measuring it."""
+class Figures(NamedTuple):
+    """What a radio says that it carries, in kbps of frames. Each is infinite if it does not say."""
 
-    name: str
-    stated_kbps: tuple[float, float] = math.inf, math.inf  # of frames, by direction
-    learns: bool = True
-    router: Address | None = None  # at its far end. If there is none, the households behind it are probed
-
-
-@dataclass(eq=False, slots=True)
-class Link:
-    hop: Hop
-    number: int
-    parent: "Link | None"
-    groups: tuple[Group, ...]  # by direction
-    streams_bytes: list[int]  # likewise, as of the last step
-    router: Witness | None
-    children: dict[str, "Link"] = field(default_factory=dict)
-    households: set["Household"] = field(default_factory=set)
-    panel: Panel = field(default_factory=Panel)
-
-    def descendants(self) -> Iterator["Link"]:
-        """Each comes after its parent, and this one is first."""
-        yield self
-        for child in self.children.values():
-            yield from child.descendants()
+    down_kbps: float
+    up_kbps: float
+    until: float  # when they cease to count
 
 
-@dataclass(eq=False, slots=True)
-class Household:
-    listed: ListedHousehold
+class _Draining(NamedTuple):
+    until: float
     number: int
     link: Link
-    shares: tuple[Share, ...]  # by direction
-    witness: Witness
-    words: list[int]  # its counters, as of the last step
-    busy_at: float
-    terms: list[Terms | None] = field(default_factory=lambda: [None, None])  # for which its classes were made
+    terms: list[Terms | None]
 
 
 class Tree:
-    def __init__(self, curves: Curves, counters: Counters) -> None:
-        self.curves, self._counters = curves, counters
+    def __init__(self, curves: Curves, counters: Counters, learner: type[Capacity] = Capacity) -> None:
+        self.curves, self._counters, self._learner = curves, counters, learner
         self.tops: dict[str, Link] = {}
         self.links: list[Link] = []  # each after its parent
         self.households: dict[tuple[str, ...], Household] = {}  # by prefixes
+        self.witnessed: dict[Witness, Household] = {}
+        self.stations: set[Station] = set()
         self.busy: set[Household] = set()
         self.classes = tuple(Tracked[int, HtbClass]() for _ in Direction)
         self._free_links, self._free_households = list(LINKS), list(HOUSEHOLDS)
+        self._named: dict[str, list[Link]] = {}  # A link that is reached by two routes is in the tree twice.
+        self._told: dict[str | Household, Figures] = {}
+        self._draining: deque[_Draining] = deque()
+        self._now = 0.0  # of the last step
 
     def place(self, listed: ListedHousehold, address: Address, way: Sequence[Hop]) -> Household | None:
-        """Adds a household, or gives it its present plan and way. Returns None if there is no room for it."""
+        """Adds a household, or gives it its present plan and way. Returns None if there is no room for it.
+
+        Its number changes if it moves.
+        """
         known = self.households.get(listed.prefixes)
-        if len(self._free_links) < len(way) or not (known or self._free_households):
+        if len(self._free_links) < len(way) or not self._free_households:
             return known
         link = self._link_at(way)
         household = known or self._add(listed, address, link)
         if known and (known.listed, known.link) == (listed, link):
             return known
-        old_link, household.listed, household.link = household.link, listed, link
-        old_link.households.discard(household)
-        link.households.add(household)
-        household.witness.forget_baseline()
-        for direction, share in zip(Direction, household.shares, strict=True):
-            share.group, share.weight = link.groups[direction], listed.weight
-            share.ceiling_kbps = HEADERS * (listed.ceiling(uploads=direction is Direction.UP) or math.inf)
-        self._write(household)
-        self._prune(old_link)
+        if household.link is not link:
+            self._move(household, link)
+        household.listed = listed
+        for direction in Direction:
+            weigh(household, direction, 0)
+        self.write_household(household)
         return household
 
     def remove(self, household: Household) -> None:
-        del self.households[household.listed.prefixes]
+        del self.households[household.listed.prefixes], self.witnessed[household.witness]
         self.busy.discard(household)
-        household.link.households.remove(household)
-        for classes, terms in zip(self.classes, household.terms, strict=True):
-            for number in household_classes(terms) if terms else ():
-                del classes[number]
-        heappush(self._free_households, household.number)
-        self._prune(household.link)
+        self._told.pop(household, None)
+        if household.station:
+            self.stations.remove(household.station)
+        self._leave(household)
+
+    def tell(self, subject: str | Household, figures: Figures | None) -> None:
+        """Takes a radio's own figures for the link with that name, or for a household's station.
+
+        They can only lower a stated rate, and learning goes on beneath them. A station's figure also sets what its
+        bytes cost of its sector's airtime.
+        """
+        if figures:
+            self._told[subject] = figures
+        elif self._told.pop(subject, None) is None:
+            return
+        nodes: Sequence[Node] = self._named.get(subject, []) if isinstance(subject, str) else [self.station(subject)]
+        for node in nodes:
+            for direction, capacity in enumerate(node.capacities):
+                capacity.tell(figures[direction] if figures else math.inf)
+            self.write(node)
+
+    def station(self, household: Household) -> Station:
+        if household.station is None:
+            capacities = tuple(self._learner(jitter_s=each.jitter_s) for each in household.link.capacities)
+            household.station = Station(household, capacities)
+            household.station.panel.seat([household.witness])
+            self.stations.add(household.station)
+        return household.station
 
     def step(self, now: float, seconds: float) -> None:
         """Reads what each household has used in the last so many seconds, and moves the prices."""
+        self._now = now
+        self._tidy(now)
         changed = [each for each in self.households.values() if self._note_use(now, seconds, each)]
         self.busy = {each for each in changed if each.shares[0].is_busy or each.shares[1].is_busy}
+        self._read_meters(seconds)
+        apportion(self.links, self.busy)
         for direction in Direction:
-            for link in self.links:
-                count = self._counters.link_bytes(link.number, direction).streams
-                link.groups[direction].streams_kbps = (count - link.streams_bytes[direction]) / 125 / seconds
-                link.streams_bytes[direction] = count
             shares = (share for each in self.busy if (share := each.shares[direction]).is_busy)
             reprice([link.groups[direction] for link in self.links], shares, self.curves, seconds)
+            self._weigh(changed, direction)
         for household in changed:
-            self._write(household)
+            self.write_household(household)
         for link in self.links:
-            self.write_link(link)
-            recent = [each.witness for each in link.households if now < each.busy_at + WITNESS_S]
-            link.panel.seat([link.router] if link.router else recent)
+            self._write_link(link)
 
-    def write_link(self, link: Link) -> None:
-        """Call it after a change of the link's capacities."""
-        for classes, group in zip(self.classes, link.groups, strict=True):
-            classes.update(group_classes(group))
+    def write(self, node: Node) -> None:
+        """Call it after a change of its capacities."""
+        if isinstance(node, Link):
+            for link in node.descendants() if node.groups[0].is_divided else [node]:
+                self._write_link(link)
+        elif node in self.stations:
+            self.write_household(node.household)
+
+    def totals(self, now: float, node: Node, direction: Direction) -> Totals:
+        """What has taken its capacity so far."""
+        if isinstance(node, Station):
+            words = self._counters.household_words(node.household.number)
+            kbit = HouseholdBytes(*words[_TOTALS * direction : _TOTALS * (direction + 1)]).crossed / 125
+            return Totals(now, kbit, kbit)
+        meter = node.meters[direction]
+        kbit, elastic_kbit = meter.charged_kbit, meter.charged_elastic_kbit
+        for link, its_direction, cost in meter.charges:
+            new, old = self._counters.link_bytes(link.number, its_direction), link.meters[its_direction].counted
+            elastic = new.bulk + new.streams - old.bulk - old.streams
+            kbit += cost * (elastic + new.calls - old.calls) / 125
+            elastic_kbit += cost * elastic / 125 if its_direction is direction else 0
+        return Totals(now, kbit, elastic_kbit)
+
+    def _read_meters(self, seconds: float) -> None:
+        for link in self.links:
+            for direction, meter in zip(Direction, link.meters, strict=True):
+                old, meter.counted = meter.counted, self._counters.link_bytes(link.number, direction)
+                new = LinkBytes(*(count - before for count, before in zip(meter.counted, old, strict=True)))
+                meter.own_elastic_kbps = (new.bulk + new.streams) / 125 / seconds
+                meter.own_kbps = meter.own_elastic_kbps + new.calls / 125 / seconds
+                link.groups[direction].streams_kbps = new.streams / 125 / seconds
+        for link in self.links:
+            for direction, meter in zip(Direction, link.meters, strict=True):
+                for source, its_direction, cost in meter.charges:
+                    own = source.meters[its_direction]
+                    meter.charged_kbit += cost * own.own_kbps * seconds
+                    meter.charged_elastic_kbit += cost * own.own_elastic_kbps * seconds * (its_direction is direction)
 
     def _note_use(self, now: float, seconds: float, household: Household) -> bool:
         """Returns whether there is any to note."""
@@ -146,44 +191,101 @@ class Tree:
             household.busy_at = now
         return True
 
-    def _write(self, household: Household) -> None:
+    def _weigh(self, households: list[Household], direction: Direction) -> None:
+        fitting = fitting_minimums(self.links, self.busy, direction)
+        for household in households:
+            minimum_kbps = HEADERS * household.listed.minimum(uploads=direction is Direction.UP)
+            weigh(household, direction, fitting[household.link] * minimum_kbps)
+
+    def write_household(self, household: Household) -> None:
         for direction, share in enumerate(household.shares):
+            plan_kbps = HEADERS * (household.listed.ceiling(uploads=direction == Direction.UP) or math.inf)
+            station_kbps = household.station.capacities[direction].limit_kbps if household.station else math.inf
+            share.ceiling_kbps = min(plan_kbps, station_kbps)
             if (terms := terms_of(share)) != household.terms[direction]:
                 household.terms[direction] = terms
                 self.classes[direction].update(household_classes(terms))
 
+    def _write_link(self, link: Link) -> None:
+        for classes, group in zip(self.classes, link.groups, strict=True):
+            classes.update(group_classes(group))
+
     def _add(self, listed: ListedHousehold, address: Address, link: Link) -> Household:
         number = heappop(self._free_households)
         shares, words = tuple(Share(number, each) for each in link.groups), self._counters.household_words(number)
-        self.households[listed.prefixes] = Household(listed, number, link, shares, Witness(address), words, -math.inf)
-        return self.households[listed.prefixes]
+        household = Household(listed, number, link, shares, Witness(address), words, -math.inf)
+        self.households[listed.prefixes] = self.witnessed[household.witness] = household
+        link.households.add(household)
+        return household
+
+    def _move(self, household: Household, link: Link) -> None:
+        if household.link.hop.name != link.hop.name:
+            household.witness.forget_baseline()
+        self._leave(household)
+        household.link, household.number, household.terms = link, heappop(self._free_households), [None, None]
+        household.words = self._counters.household_words(household.number)
+        link.households.add(household)
+        for share, group in zip(household.shares, link.groups, strict=True):
+            share.number, share.group = household.number, group
+        for capacity in household.station.capacities if household.station else ():
+            capacity.start_counting_again()
+
+    def _leave(self, household: Household) -> None:
+        household.link.households.remove(household)
+        household.link.draining += 1
+        self._draining.append(_Draining(self._now + DRAIN_S, household.number, household.link, household.terms))
+
+    def _tidy(self, now: float) -> None:
+        for subject in [subject for subject, figures in self._told.items() if now > figures.until]:
+            self.tell(subject, None)
+        for station in list(self.stations):
+            if now > station.needed_until and all(each.kbps == math.inf for each in station.capacities):
+                self.stations.remove(station)
+                station.household.station = None
+        while self._draining and now > self._draining[0].until:
+            _, number, link, all_terms = self._draining.popleft()
+            for classes, terms in zip(self.classes, all_terms, strict=True):
+                for each in household_classes(terms) if terms else ():
+                    del classes[each]
+            heappush(self._free_households, number)
+            link.draining -= 1
+            self._prune(link)
 
     def _link_at(self, way: Sequence[Hop], parent: Link | None = None) -> Link:
         hop, siblings = way[0], parent.children if parent else self.tops
-        if (link := siblings.get(hop.name)) is None:
-            link = siblings[hop.name] = self._new_link(hop, parent)
-            self.links.append(link)
-            self.write_link(link)
-        elif link.hop != hop:
+        link = siblings.get(hop.name)
+        if link is None or link.hop != hop:
+            link = siblings[hop.name] = link or self._new_link(hop, parent)
+            if link.router is None or link.router.address != hop.router:
+                link.router = Witness(hop.router) if hop.router else None
             link.hop = hop
-            for group, kbps in zip(link.groups, hop.stated_kbps, strict=True):
-                group.capacity.restate(kbps, learns=hop.learns)
-            self.write_link(link)
+            for capacity, kbps in zip(link.capacities, hop.stated_kbps, strict=True):
+                capacity.restate(kbps, learns=hop.learns)
+            self.write(link)
         return self._link_at(way[1:], link) if way[1:] else link
 
     def _new_link(self, hop: Hop, parent: Link | None) -> Link:
-        number = heappop(self._free_links)
-        groups = tuple(
-            Group(number, parent.groups[direction] if parent else None, Capacity(kbps, learns=hop.learns))
-            for direction, kbps in enumerate(hop.stated_kbps)
-        )
-        streams_bytes = [self._counters.link_bytes(number, direction).streams for direction in Direction]
-        return Link(hop, number, parent, groups, streams_bytes, Witness(hop.router) if hop.router else None)
+        """One that has moved in the tree keeps what was learned of it."""
+        number, namesakes = heappop(self._free_links), self._named.setdefault(hop.name, [])
+        capacities = deepcopy(namesakes[-1].capacities) if namesakes else (self._learner(), self._learner())
+        groups = tuple(Group(number, parent.groups[d] if parent else None, capacities[d]) for d in Direction)
+        meters = tuple(Meter(self._counters.link_bytes(number, direction)) for direction in Direction)
+        for direction, group in enumerate(groups):
+            group.capacity.start_counting_again()
+            group.capacity.tell(self._told[hop.name][direction] if hop.name in self._told else math.inf)
+            if group.parent and len(list(group.path())) > LINK_LEVELS:
+                group.parent.is_divided = True
+        namesakes.append(link := Link(hop, number, parent, groups, meters, None))
+        self.links.append(link)
+        return link
 
     def _prune(self, link: Link | None) -> None:
-        while link and not (link.households or link.children):
+        while link and not (link.households or link.children or link.draining):
             del (link.parent.children if link.parent else self.tops)[link.hop.name]
             self.links.remove(link)
+            self._named[link.hop.name].remove(link)
+            if not self._named[link.hop.name]:
+                del self._named[link.hop.name]
             for classes, group in zip(self.classes, link.groups, strict=True):
                 for number in group_classes(group):
                     del classes[number]

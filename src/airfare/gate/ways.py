@@ -2,14 +2,16 @@
 
 import math
 import socket
-from collections.abc import Sequence
 from contextlib import closing, suppress
-from ipaddress import IPv6Address, ip_network
+from functools import lru_cache
+from ipaddress import IPv6Address, ip_address, ip_network
 
-from airfare.gate.tree import Hop
+from airfare.gate.nodes import Hop
+from airfare.model.households import Households
+from airfare.model.tree import MAX_LINKS, StatedLink
 from airfare.radio.linux.kernel import Address, Kernel
 from airfare.radio.linux.shaping.pace import PACE_HEADERS
-from airfare.radio.settings import InterfaceSettings, LinuxSettings, PlainLinkSettings
+from airfare.radio.settings import InterfaceSettings, LinuxSettings
 
 UNDER_THE_PACE = 0.99  # The relay's own queue for the interface comes after the gate's, and must stay empty.
 
@@ -21,14 +23,8 @@ def address_in(prefix: str) -> Address:
 
 
 class Ways:
-    def __init__(self, stated: Sequence[PlainLinkSettings]) -> None:
-        self._named = {link.name: link for link in stated}
-        self._by_prefix = {
-            (each.version, each.prefixlen, int(each.network_address) >> each.max_prefixlen - each.prefixlen): link
-            for link in stated
-            for each in link.networks
-        }
-        self._shapes = {key[:2] for key in self._by_prefix}
+    def __init__(self, households: Households) -> None:
+        self._households = households
 
     def to(self, address: Address, interface: InterfaceSettings, router: Address | None) -> list[Hop]:
         """The interface, the hop to the next router, and all that lies beyond that. The last has the relay's name."""
@@ -40,24 +36,26 @@ class Ways:
                 IPv6Address(f"{router}%{interface.name}") if router.version == 6 and router.is_link_local else router
             )
             way.append(Hop(f"{interface.name} to {router}", (kbps, math.inf), router=witness))
-        link = self._stated_link_to(address) or self._named.get(name) or PlainLinkSettings(name)
-        return [*way, Hop(link.name, (_frames_kbps(link.mbps), _frames_kbps(link.upload_mbps)), link.learn)]
-
-    def _stated_link_to(self, address: Address) -> PlainLinkSettings | None:
-        lengths = (length for version, length in self._shapes if version == address.version)
-        keys = ((address.version, length, int(address) >> address.max_prefixlen - length) for length in lengths)
-        return next(filter(None, map(self._by_prefix.get, keys)), None)
+        stated = self._households.way_to(address) or self._households.tree.way(name)
+        return way + (list(map(_hop, stated)) or [Hop(name)])
 
 
-def names_on_the_way(address: Address, radio: LinuxSettings) -> list[str]:
+def names_on_the_way(address: Address, radio: LinuxSettings, households: Households) -> list[str]:
     """By the present route. There are none if that does not lead into the mesh."""
     with suppress(OSError), closing(Kernel()) as kernel:
         route = kernel.route(address)
         for interface in radio.interfaces if route else ():
             with suppress(OSError):
                 if route and route.interface == socket.if_nametoindex(interface.name):
-                    return [hop.name for hop in Ways(radio.plain_links).to(address, interface, route.gateway)]
+                    return [hop.name for hop in Ways(households).to(address, interface, route.gateway)]
     return []
+
+
+@lru_cache(MAX_LINKS)
+def _hop(link: StatedLink) -> Hop:
+    rates = _frames_kbps(link.mbps), _frames_kbps(link.upload_mbps or (link.mbps if link.half_duplex else None))
+    router = ip_address(link.router) if link.router else None
+    return Hop(link.name, rates, link.learn, router, True, link.half_duplex, link.channel, link.station)
 
 
 def _frames_kbps(mbps: float | None) -> float:

@@ -9,6 +9,9 @@ from ipaddress import IPv4Address, IPv6Address, ip_network
 from msgspec import Struct
 
 from airfare.model.stream import Cause
+from airfare.model.tree import StatedLink, StatedTree
+
+WEIGHTS = 0.25, 20  # A household's turn is four frames times its weight. It cannot be less than one frame.
 
 
 class ListedHousehold(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -17,9 +20,15 @@ class ListedHousehold(Struct, frozen=True, omit_defaults=True, gc=False):
     ceiling_kbps: float | None = None
     upload_ceiling_kbps: float | None = None
     weight: float = 1.0
+    minimum_kbps: float = 0  # that it gets of a full link, as long as the busy households' minimums fit there
+    upload_minimum_kbps: float = 0
+    link: str | None = None  # the stated link that it is on
 
     def ceiling(self, *, uploads: bool) -> float | None:
         return self.upload_ceiling_kbps if uploads else self.ceiling_kbps
+
+    def minimum(self, *, uploads: bool) -> float:
+        return self.upload_minimum_kbps if uploads else self.minimum_kbps
 
 
 class SetbackKind(StrEnum):
@@ -50,12 +59,12 @@ class HouseholdAnswer(Struct, frozen=True):
 
 
 class Households:
-    """Finds a listed household by address or by name. No two of them have an address in common."""
+    """Finds a listed household by address or by name. An address belongs to the longest prefix that holds it."""
 
-    def __init__(self, listed: Sequence[ListedHousehold] = ()) -> None:
-        self.listed = listed
+    def __init__(self, listed: Sequence[ListedHousehold] = (), tree: StatedTree | None = None) -> None:
+        self.listed, self.tree = listed, tree or StatedTree()
         self.by_prefix = {prefix: each for each in listed for prefix in each.prefixes}
-        self._shapes = set(map(shape_of, self.by_prefix))
+        self._shapes = sorted(set(map(shape_of, self.by_prefix)), reverse=True)
 
     def __contains__(self, address: IPv4Address | IPv6Address) -> bool:
         return self.at(address) is not None
@@ -64,6 +73,11 @@ class Households:
         lengths = (length for version, length in self._shapes if version == address.version)
         around = (str(ip_network((address.packed, length), strict=False)) for length in lengths)
         return next(filter(None, map(self.by_prefix.get, around)), None)
+
+    def way_to(self, address: IPv4Address | IPv6Address) -> tuple[StatedLink, ...]:
+        """The stated links that lead to it, from the top down."""
+        listed = self.at(address) if self.tree.links else None
+        return self.tree.way_to(address, listed.link if listed else None)
 
     def named(self, text: str) -> list[ListedHousehold]:
         """Returns those with this name, or else those whose names contain it. Case and accents do not count."""

@@ -4,9 +4,9 @@ import textwrap
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from airfare.model.notes import printable
 from airfare.model.stream import MAX_HOPS
 from airfare_lab.generate.maps.build import GUESSED_CAPACITIES, GUESSED_GATEWAYS
-from airfare_lab.generate.maps.parts import printable
 from airfare_lab.generate.mesh import Mesh, roofs_out_of_reach
 from airfare_lab.plan.forecast import HUBS, LISTED, Forecast
 from airfare_lab.plan.sharing import QUALITY

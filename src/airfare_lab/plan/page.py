@@ -10,7 +10,7 @@ from string import Template
 
 import numpy as np
 
-from airfare_lab.generate.maps.parts import printable
+from airfare.model.notes import printable
 from airfare_lab.generate.mesh import Mesh, paths_from_gateways, roofs_out_of_reach
 from airfare_lab.generate.radio import Array
 from airfare_lab.plan.answer import Section, name_of, relay_marks

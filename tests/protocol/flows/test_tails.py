@@ -295,3 +295,22 @@ def test_a_gateway_alone_that_may_not_use_one_disk_serves_its_old_streams_and_sa
     assert simulation.relay("a").status().needs_a_second_disk
     assert ask(simulation, "a", Show("s")).grant.state is State.ACTIVE
     assert ask(simulation, "a", stream.Stop("s", Why.ABANDONED)).result is Result.OK
+
+
+def under_one_tower(_, name, each):
+    """The tails have 20 Mbps each, under a tower that carries what the scenario gives each of them."""
+    return replace(each, channel=1, kbps=100_000, limit_kbps=20_000, shared_limits=((7, round(each.kbps)),))
+
+
+def test_streams_to_two_sectors_are_admitted_and_cut_against_their_towers_limit():
+    mbps = (0, 6), (15, 1.2)
+    links = [link("a" + sector, mbps, channel=n) for n, sector in enumerate("XYZ", 2)]
+    starts = start(0, "aX", ladder="news"), start(0, "aY", "other", "news")
+    simulation = Simulation(mixed(links, *starts, duration_s=25), make_relay=with_radio(under_one_tower))
+
+    def total_kbps(at):
+        simulation.run_until(at)
+        return sum(simulation.grant(name).kbps for name in ("s", "other"))
+
+    assert 4000 <= total_kbps(14.9) <= 0.95 * 6000 and total_kbps(17) == 1000
+    assert ask(simulation, "a", Start(Stream("late", "Z", LADDERS["news"], 0), new_name=True)).result is Result.REFUSED

@@ -30,7 +30,9 @@ class LinkFacts:
     owed_kbps: float = 0  # after a restart, the seats that it may have had. The streams that it has now may be others
     saved_price: float = 0  # the sum of its groups' prices, as its guard last heard it from any steward
     is_a_guess: bool = False  # it stands in for rivals that cannot be heard, whose streams may have stopped
-    has_rivals: bool = True  # otherwise it is a group by itself, as the routers beyond a link's first hop are
+    # If it stands for the routers beyond a link's first hop, it has no rivals on the air. It is then a group with its
+    # guard's other links that have this number, or by itself if that is 0.
+    limit: int | None = None
 
 
 @dataclass(eq=False, slots=True)

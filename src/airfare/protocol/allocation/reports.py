@@ -88,9 +88,11 @@ def _lending(group: Group) -> Lending:
     weights: Counter[str] = Counter()
     for path in borrowers:
         weights[path.facts.terms.home] += SATED_WEIGHT if path.facts.is_sated else HUNGRY_WEIGHT
-    is_alone = not group.links[0].facts.has_rivals  # The first hop of the same link may be a group by itself too.
+    limit = group.links[0].facts.limit  # The same links' first hops may be a group too.
     return Lending(
-        crc32(b"".join([link.facts.id.to_bytes(LINK_BYTES) for link in group.links]), is_alone),
+        crc32(
+            b"".join([link.facts.id.to_bytes(LINK_BYTES) for link in group.links]), 0 if limit is None else limit + 1
+        ),
         weights,
         reserved,
         _percent(1 - group.load.kept + sum(reserved.values()) + 1e-9, SHARED_STEP),

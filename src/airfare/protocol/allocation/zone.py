@@ -126,8 +126,9 @@ class Zone:
         """Finds the groups anew. Returns, for each that is gone, the group that has most of its links."""
         self.must_regroup = False
         self._order = sorted(self.links.values(), key=lambda link: link.facts.id)
-        ends = [ends_of(link.facts.id) if link.facts.has_rivals else (~n, ~n) for n, link in enumerate(self._order)]
+        ends = [ends_of(link.facts.id) if link.facts.limit is None else (~n, ~n) for n, link in enumerate(self._order)]
         self._conflicts = [0] * len(ends) if self._is_cable else cliques.conflicts_among(ends, self._hears)
+        self._join_shared_limits()
         owned = [bit for bit, link in enumerate(self._order) if link.facts.is_owned]
         masks, self._unlisted = cliques.cliques_around(owned, self._conflicts)
         for link, pair in zip(self._order, ends, strict=True):
@@ -144,6 +145,16 @@ class Zone:
         same = {group.links: group for group in self.groups}
         heirs = {group: same.get(group.links) or _heir_of(group) for group in old}
         return {group: heir for group, heir in heirs.items() if heir}
+
+    def _join_shared_limits(self) -> None:
+        shared = [
+            (bit, (link.facts.guard, link.facts.limit)) for bit, link in enumerate(self._order) if link.facts.limit
+        ]
+        masks: dict[object, int] = {}
+        for bit, limit in shared:
+            masks[limit] = masks.get(limit, 0) | 1 << bit
+        for bit, limit in shared:
+            self._conflicts[bit] = masks[limit] & ~(1 << bit)
 
     # Links with too many groups to list. Each rule asks whether some sum is too high in any group, so only the group
     # in which that sum is highest need be listed, and it can be found without the rest.

@@ -3,7 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import lru_cache
 
 from airfare.model.ladder import MAX_KBPS
@@ -26,11 +26,11 @@ class BusyLink:
     owners: int = 0  # the claims by which this zone owns it
     reported_kbps: float = 0  # its guard's last reading
     is_tail: bool = False
-    beyond: LinkFacts | None = None  # the routers after its first hop, once it has had a limit
+    beyond: dict[int, LinkFacts] = field(default_factory=dict)  # for each limit that it has had after its first hop
 
     @property
     def parts(self) -> tuple[LinkFacts, ...]:
-        return (self.facts, self.beyond) if self.beyond else (self.facts,)
+        return self.facts, *self.beyond.values()
 
     @property
     def relays(self) -> tuple[int, int]:
@@ -99,9 +99,9 @@ class Links:
         reading = self._reading(*link.ends)
         return (guard, reading) if guard and guard.is_present and reading else None
 
-    def is_limited(self, member: Member, to: str) -> bool:
-        reading = self._reading(member.tag, cached_tag(to))
-        return bool(reading and reading.limit_kbps)
+    def has_a_new_limit(self, member: Member, reading: Reading) -> bool:
+        old = self._reading(member.tag, cached_tag(reading.to))
+        return bool(reading.limits_kbps.keys() - (old.limits_kbps if old else ()))
 
     def stands_in(self, member: Member, to: str) -> bool:
         reading = self._reading(member.tag, cached_tag(to))
@@ -198,14 +198,17 @@ class Links:
         facts.owed_kbps = max(owed_forth, back.owed_kbps[1] if back and back.owed_kbps else 0)
         facts.is_owned = link.ends in self._once_owned  # Our permits may still be all that holds its rivals back.
         self._allocator.set_link(facts, self._clock.now - facts.lag_s)
-        if link.beyond or (forth and forth.limit_kbps):
+        if link.beyond or (forth and (forth.limit_kbps or forth.shared_limits)):
             self._refresh_beyond(link, forth)
 
     def _refresh_beyond(self, link: BusyLink, reading: Reading | None) -> None:
-        facts = link.facts
-        beyond = link.beyond = link.beyond or LinkFacts(facts.id, facts.guard, facts.receiver, has_rivals=False)
-        if reading:
-            beyond.kbps = reading.limit_kbps or MAX_KBPS
-        beyond.is_up, beyond.is_owned, beyond.is_seniors = facts.is_up, facts.is_owned, facts.is_seniors
-        beyond.lag_s, beyond.owed_kbps = facts.lag_s, facts.owed_kbps
-        self._allocator.set_link(beyond, self._clock.now - facts.lag_s)
+        facts, limits_kbps = link.facts, reading.limits_kbps if reading else {}
+        for number in limits_kbps:
+            if number not in link.beyond:
+                link.beyond[number] = LinkFacts(facts.id, facts.guard, facts.receiver, limit=number)
+        for number, beyond in link.beyond.items():
+            if reading:
+                beyond.kbps = limits_kbps.get(number, MAX_KBPS)
+            beyond.is_up, beyond.is_owned, beyond.is_seniors = facts.is_up, facts.is_owned, facts.is_seniors
+            beyond.lag_s, beyond.owed_kbps = facts.lag_s, facts.owed_kbps
+            self._allocator.set_link(beyond, self._clock.now - facts.lag_s)

@@ -60,7 +60,7 @@ class News:
                 del self._questions[link]
 
     def _review(self) -> None:
-        """The group of the routers after a link's first hop goes in `priced`, which the guard only shows to operators.
+        """The dearest group beyond a link's first hop goes in `priced`, which the guard only shows to operators.
 
         The radio learns the first hop's capacity from the load in `groups`, so that must be the first hop's alone.
         """
@@ -70,7 +70,9 @@ class News:
             if (reporter := self._links.reading_of(link)) is None:
                 continue
             (guard, reading), load, told = reporter, self._allocator.load_of(link.facts), was_told.get(link)
-            priced = self._allocator.load_of(link.beyond).groups if link.beyond and reading.limit_kbps else ()
+            limits = (link.beyond[number] for number in reading.limits_kbps) if link.beyond else ()
+            beyond = (group for each in limits for group in self._allocator.load_of(each).groups)
+            priced = tuple(sorted(beyond, key=lambda group: (-group.price, -group.load))[:1])
             if not link.owners:  # Its own steward gives its loads, but only a senior one has its price.
                 priced, load = _dearest((*load.groups, *priced)), LinkLoad((), 0, 0, load.price)
                 if not (told or load.price or priced):

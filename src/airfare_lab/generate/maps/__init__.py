@@ -5,9 +5,10 @@ from pathlib import Path
 
 import msgspec
 
+from airfare.gate.libreqos import is_network
 from airfare_lab.files import BadFile, read_bytes
 from airfare_lab.generate.maps.build import build_mesh
-from airfare_lab.generate.maps.libreqos import is_libreqos, read_libreqos
+from airfare_lab.generate.maps.libreqos import read_libreqos
 from airfare_lab.generate.maps.meshviewer import read_meshviewer
 from airfare_lab.generate.maps.netjson import read_netjson
 from airfare_lab.generate.maps.olsrd import read_olsrd
@@ -16,7 +17,7 @@ from airfare_lab.generate.maps.stated import Stated
 from airfare_lab.generate.maps.table import SUFFIXES, read_table
 from airfare_lab.generate.mesh import Mesh
 
-FORMATS = "NetJSON, a meshviewer file, olsrd's jsoninfo, LibreQoS's network.json, or a table of links saved as .csv"
+FORMATS = "NetJSON, a meshviewer file, olsrd's jsoninfo, LibreQoS's JSON, or a table of links saved as .csv"
 
 
 def read_map(path: Path, stated: Stated | None = None) -> Mesh:
@@ -40,6 +41,6 @@ def _read_json(path: Path, parts: Parts) -> None:
         document = json.loads(read_bytes(path))
         keys = document.keys() if isinstance(document, dict) else ()
         read = read_netjson if "type" in keys else read_olsrd if "topology" in keys else read_meshviewer
-        (read_libreqos if is_libreqos(document) else read)(document, parts)
+        (read_libreqos if is_network(document) else read)(document, parts)
     except (ValueError, msgspec.ValidationError, RecursionError) as error:
         raise BadFile(f"{path}: cannot read it as a map: {error}. A map is {FORMATS}.") from None

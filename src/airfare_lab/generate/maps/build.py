@@ -9,10 +9,11 @@ from statistics import median
 
 import networkx as nx
 
+from airfare.model.notes import Notes
 from airfare.model.stream import MAX_HOPS
 from airfare.model.summary import METRES_PER_DEGREE
 from airfare_lab.generate import radio
-from airfare_lab.generate.maps.parts import Edge, Node, Notes, Parts
+from airfare_lab.generate.maps.parts import Edge, Node, Parts
 from airfare_lab.generate.mesh import Hop, Mesh, Roof, airtime_cost, roofs_out_of_reach
 
 GUESSED_LENGTH_M = 300.0  # of a link with an end that the map does not place

@@ -1,14 +1,14 @@
 """What a map says, whatever its format, and the notes on what it was not clear about."""
 
 import math
-from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import TypeAlias
+
+from airfare.model.notes import Notes
 
 Degrees: TypeAlias = tuple[float, float]
 """North and east."""
 
-EXAMPLES = 3  # named in each note
 WIRED = {"vpn", "other", "tunnel", "wireguard", "ethernet", "cable", "fiber", "fibre", "wired", "wire", "dtd"}
 _COORDINATES = ("latitude", "longitude"), ("lat", "lng"), ("lat", "lon")
 
@@ -36,31 +36,6 @@ class Edge:
 
     def __str__(self) -> str:
         return f"{self.a} - {self.b}"
-
-
-class Notes:
-    """Gathers remarks of one kind into one line."""
-
-    def __init__(self) -> None:
-        self._subjects: defaultdict[str, dict[str, None]] = defaultdict(dict)
-
-    def add(self, remark: str, subject: object = None) -> None:
-        self._subjects[remark].update({} if subject is None else {str(subject): None})
-
-    def lines(self) -> tuple[str, ...]:
-        return tuple(_line(remark, list(subjects)) for remark, subjects in self._subjects.items())
-
-
-def printable(name: str) -> str:
-    """Spells out the characters that a terminal would obey or hide."""
-    return "".join(each if each.isprintable() else ascii(each)[1:-1] for each in name)
-
-
-def _line(remark: str, subjects: list[str]) -> str:
-    if not subjects:
-        return f"{remark}."
-    shown = map(printable, subjects[:EXAMPLES])
-    return f"{remark}: {len(subjects):,} ({', '.join(shown)}{', ...' if len(subjects) > EXAMPLES else ''})."
 
 
 @dataclass

@@ -6,8 +6,9 @@ import re
 from collections.abc import Iterator
 from pathlib import Path
 
+from airfare.model.notes import Notes
 from airfare_lab.files import BadFile, read_bytes
-from airfare_lab.generate.maps.parts import WIRED, Edge, Node, Notes, Parts, number
+from airfare_lab.generate.maps.parts import WIRED, Edge, Node, Parts, number
 
 SUFFIXES = (".csv", ".tsv", ".txt")
 COLUMNS = ("from", "to", "mbps", "type", "channel", "cost", "from_lat", "from_lon", "to_lat", "to_lon")

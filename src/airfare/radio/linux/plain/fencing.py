@@ -32,14 +32,13 @@ from airfare.radio.linux.shaping.lending import Loans
 from airfare.radio.linux.shaping.pace import UNPACED_KBPS, Pace, StreamKey
 from airfare.radio.linux.shaping.rules import HEADERS
 from airfare.radio.linux.shaping.unclassed import LANDMARKS
-from airfare.radio.settings import MAX_PLAIN_LINKS
 
 log = logging.getLogger(__name__)
 
 TABLE = "netdev airfare_plain"
 DEVICE_PREFIX = "afp_"
 FRAMING_BYTES = 128  # more than any link adds to a packet
-MAX_FENCES = 2 * MAX_PLAIN_LINKS  # Beyond these, a limit holds only the streams.
+MAX_FENCES = 256  # Beyond these, a limit holds only the streams.
 BUSY_BYTES, PAUSE_S = 400_000, 7  # An address is busy once it has drawn so much with no such pause. Players pause less.
 BUSY_S, MAX_BUSY = 2, 1024  # for which it is then listed, and how many can be
 

@@ -9,6 +9,7 @@ from collections.abc import Collection
 from msgspec import Struct
 
 from airfare.model.status import PlainLinkStatus
+from airfare.model.tree import StatedLink
 from airfare.protocol.ports import LinkUse
 from airfare.radio.capacity.autorate import IDLE, Autorate, PathReading
 from airfare.radio.capacity.estimator import LENT_MOST_SHARE
@@ -16,7 +17,6 @@ from airfare.radio.capacity.readings import weight
 from airfare.radio.linux.kernel import KernelRoute
 from airfare.radio.linux.plain.targets import Panel, Target
 from airfare.radio.linux.shaping.pace import GRANTED_SHARE, PACE_HEADERS
-from airfare.radio.settings import PlainLinkSettings
 
 READINGS = 210  # of the kernel's counters. They go back further than any echo takes.
 OFFERED_MEMORY_S = 0.3
@@ -41,7 +41,7 @@ class SentBytes(Struct, frozen=True):
 
 class PlainLink:
     def __init__(self, name: str) -> None:
-        self.settings = PlainLinkSettings(name)
+        self.settings = StatedLink(name)
         self.way: KernelRoute | None = None  # by which its latest stream leaves
         self.asked_at = -math.inf  # when a stream last asked for it, or crossed it
         self.is_tail = False
@@ -73,7 +73,7 @@ class PlainLink:
         is_learned = self.autorate.kbps < self.autorate.stated_kbps
         return PlainLinkStatus(self.settings.name, is_tail, _known(self.autorate.kbps), is_learned)
 
-    def configure(self, settings: PlainLinkSettings) -> None:
+    def configure(self, settings: StatedLink) -> None:
         if settings != self.settings:
             self.settings = settings
             self.autorate = Autorate(1000 * settings.mbps if settings.mbps else math.inf, _wall_time)

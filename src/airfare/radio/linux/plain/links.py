@@ -8,13 +8,15 @@ import socket
 import time
 from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping, Sequence
-from functools import lru_cache, partial
+from functools import partial
 from typing import Protocol
 
 from msgspec.structs import replace
 
-from airfare.model.status import RadioStatus
+from airfare.model.households import Households
+from airfare.model.status import PlainLinkStatus, RadioStatus
 from airfare.model.stream import DeadEnd
+from airfare.model.tree import StatedLink
 from airfare.protocol.ports import Crossing, Link, LinkUse
 from airfare.radio.linux.datapath.channel import Channel
 from airfare.radio.linux.forwarding import parse_address
@@ -25,19 +27,20 @@ from airfare.radio.linux.netlink import ROUTE
 from airfare.radio.linux.plain.gaps import Gaps
 from airfare.radio.linux.plain.link import FenceOrder, PlainLink, SentBytes
 from airfare.radio.linux.plain.pings import Echoer, Interceptor, Pinger
-from airfare.radio.linux.plain.scout import FORGET_S, MAX_TARGETS, UNSURE_S, Scout
+from airfare.radio.linux.plain.scout import FORGET_S, UNSURE_S, Scout
+from airfare.radio.linux.plain.stated import StatedTails
 from airfare.radio.linux.plain.targets import Target
 from airfare.radio.linux.prefixes import MeshPrefixes
 from airfare.radio.linux.presence import probe
 from airfare.radio.linux.selectors import middle
 from airfare.radio.neighbourhood import TICK_S
-from airfare.radio.settings import PlainLinkSettings
 
 log = logging.getLogger(__name__)
 
 SILENCE_S = 0.5  # without an echo, after which a new destination is taken to be behind a tail
 BUSY_S = 20.0  # for which a destination counts as busy after its stream or its traffic has ended, since players pause
 CHORES_S = 1.0
+TAKEN_OVER_S = 2 * CHORES_S
 PROBE_S = 0.25  # between ARP requests to a router that has stopped answering pings
 NEW_BUSY = 128  # the most destinations that are looked up each second because of their traffic
 MEASURED_AT_ONCE = 24  # links in one tick
@@ -69,9 +72,7 @@ class PlainLinks:
         """`on_news` is called when a route may have come to lead elsewhere."""
         self.crossings: Sequence[Crossing] = ()  # The radio keeps these two up to date.
         self.uses: Mapping[str, LinkUse] = {}
-        self.gated_kbps: Mapping[
-            str, int | None
-        ] = {}  # A gate learns these links and shapes them, so they need no fence.
+        self.gated_kbps: Mapping[str, int | None] = {}  # A gate learns and shapes these links, so they need no fence.
         self._gaps, self._pinger, self._interceptor = gaps, Pinger(), Interceptor()
         self._exits: dict[str, Interface] = {}  # of the links in the last survey
         self._measured: set[str] = set()  # those of them whose first hops had their figures, if they have any
@@ -85,16 +86,16 @@ class PlainLinks:
         self._moves = 0
         self._drawing: set[Address] = set()  # the destinations that have just drawn much
         self._needed, self._ticked, self._doubted = asyncio.Event(), asyncio.Event(), asyncio.Event()
-        self._stated: dict[str, PlainLinkSettings] = {}
-        self._stated_link_to = lru_cache(MAX_TARGETS)(self._find_stated_link)
+        self._stated = StatedTails(Households())
 
-    def configure(self, stated: Sequence[PlainLinkSettings]) -> None:
-        if list(stated) == list(self._stated.values()):
+    def configure(self, households: Households) -> None:
+        if households is self._stated.households:
             return
-        self._stated = {each.name: each for each in stated}
-        self._stated_link_to.cache_clear()
-        for name in {*self._links, *self._stated}:
-            self._link(name).configure(self._stated.get(name) or PlainLinkSettings(name))
+        before, self._stated = self._stated, StatedTails(households)
+        if not (before.links or self._stated.links):
+            return
+        for name in {*self._links, *self._stated.fenced}:
+            self._link(name).configure(self._stated.settings(name))
         self._needed.set()
         self._on_news()
 
@@ -123,7 +124,7 @@ class PlainLinks:
         before, target.link = target.link, self._link_to(now, target, to)
         if target.link:
             link = self._link(target.link)
-            link.way = way if target.link in self._stated else self._first_way(way, to)
+            link.way = way if target.link in self._stated.links else self._first_way(way, to)
             link.asked_at, link.is_tail = now, target.link != self._far_relay(target)
             if target.link != before:
                 link.welcome(str(to))
@@ -133,7 +134,7 @@ class PlainLinks:
 
     def lacks_figure(self, link: str, interface: Interface | None) -> bool:
         """A learned limit is no figure, since it comes only after an overload, and is lifted when that ends."""
-        if interface is None or link in interface.neighbours or (link in self._stated and self._stated[link].mbps):
+        if interface is None or link in interface.neighbours or any(each.mbps for each in self._stated.way(link)):
             return False
         return interface.first_hop_kbps(link) is None
 
@@ -141,7 +142,7 @@ class PlainLinks:
         """Returns the gaps that are up, the tails that have been asked for lately, and any along `idle_ways`."""
         far = self._gaps.neighbours()
         idle = self._idle_tails(now, idle_ways) if idle_ways and not far else {}
-        asked = {name: each.way for name, each in self._links.items() if each.way and now - each.asked_at < FORGET_S}
+        asked = {name: each.way for name, each in self._links.items() if each.way and self._is_wanted(now, name)}
         ways = idle | {name: way for name, way in asked.items() if name in far or self._links[name].is_tail}
         exits = {name: interface for name, way in ways.items() if (interface := self._interface(way))}
         self._note_exits(exits | {name: interface for name, (_, interface) in far.items()})
@@ -156,10 +157,10 @@ class PlainLinks:
                 link = replace(link, kbps=0)
             if plain := self._links.get(name):
                 link, plain.is_stale = replace(link, limit_kbps=plain.limit_kbps, brake_kbps=plain.brake_kbps), False
-            if name in self.gated_kbps:
-                link = replace(link, limit_kbps=self.gated_kbps[name], brake_kbps=None)
+            if self._is_gated(name):
+                link = replace(link, limit_kbps=self.gated_kbps[self._stated.name_of(name)], brake_kbps=None)
             links[name] = replace(link, is_gap=name in far, is_tail=name not in far)
-        return links
+        return self._stated.with_shared_limits(links, self.gated_kbps, self.uses)
 
     def doubted_viewers(self, now: float) -> tuple[set[Address], set[Address]]:
         """Those in tails that have stopped answering pings, and those that their routers cannot find."""
@@ -173,7 +174,7 @@ class PlainLinks:
     def status(self, now: float) -> RadioStatus:
         fenced = {name for name, each in self._links.items() if each.limit_kbps and self._needs_a_fence(each)}
         names, relays = sorted({*self._exits, *(fenced if self._shapes else ())}), self._gaps.greetings.relays
-        links = [replace(self._link(n).status(n not in relays), is_only_fenced=n not in self._exits) for n in names]
+        links = [replace(self._status_of(n, n not in relays), is_only_fenced=n not in self._exits) for n in names]
         targets = (each for each in self._scout.destinations.values() if now >= each.unsure_since + UNSURE_S)
         far = (each for each in targets if each.echoer is Echoer.FAR_RELAY and each.answers(now))
         unheard = sorted({str(each.relay) for each in far if not self._far_relay(each)})
@@ -185,6 +186,13 @@ class PlainLinks:
             unheard_relays=tuple(unheard),
             may_ping=bool(self._pinger.sockets),
         )
+
+    def _status_of(self, name: str, is_tail: bool) -> PlainLinkStatus:
+        link = self._link(name)
+        if not self._is_gated(name):
+            return link.status(is_tail)
+        kbps = self.gated_kbps[self._stated.name_of(name)]
+        return PlainLinkStatus(name, is_tail, kbps, kbps is not None and kbps + 1 < link.autorate.stated_kbps)
 
     def hear_greeting(self, source: Address, payload: bytes) -> None:
         """Raises BadFrame."""
@@ -236,7 +244,7 @@ class PlainLinks:
             self._ticked.clear()
             sent, now = await fences.sent_bytes(), time.monotonic()
             for name, link in self._links.items():
-                if name in self.gated_kbps:
+                if self._is_gated(name):
                     link.autorate.forget()
                 else:
                     link.learn(now, sent.get(name, SentBytes()), self.uses.get(name))
@@ -246,11 +254,22 @@ class PlainLinks:
             if now >= listed_at + CHORES_S / 2:
                 listed_at, self._drawing = now, set(await fences.busy_addresses())
 
+    def _is_wanted(self, now: float, link: str) -> bool:
+        """A tail that a relay has taken over would go on holding a part of the limits before that relay."""
+        is_taken_over = self._passes_a_relay(self._stated.way(link)[:-1])
+        return now - self._links[link].asked_at < (TAKEN_OVER_S if is_taken_over else FORGET_S)
+
+    def _passes_a_relay(self, way: Sequence[StatedLink]) -> bool:
+        return any(self._is_a_relays(each.tail) for each in way)
+
+    def _is_gated(self, link: str) -> bool:
+        return self._stated.name_of(link) in self.gated_kbps
+
     def _needs_a_fence(self, link: PlainLink) -> bool:
         """Once its first router runs a relay again, what was learned of it must hold nobody back."""
         router = self._scout.routers.get(link.way) if link.way else None
         is_replaced = router and self._is_a_neighbour(router)
-        if link.settings.name in self.gated_kbps:
+        if self._is_gated(link.settings.name):
             return False
         return bool(link.settings.prefixes or (link.panel.members and not is_replaced))
 
@@ -285,8 +304,8 @@ class PlainLinks:
         tails = {
             self._router_name(way): way for way in routed if self._scout.router(now, way) and way in self._open_ways
         }
-        for name, stated in self._stated.items():
-            way = self._kernel.route(middle(stated.networks[0])) if stated.prefixes and not tails else None
+        for name in self._stated.fenced:
+            way = None if tails else self._kernel.route(middle(self._stated.links[name].networks[0]))
             if way and not way.gateway:
                 tails[name] = way
         return tails
@@ -306,13 +325,13 @@ class PlainLinks:
 
         A relay behind a tail with a stated figure is passed over, since a gap to it would be outside that figure.
         """
-        stated = self._stated_link_to(to)
-        stated = None if stated and self._is_a_relays(stated) else stated
+        way = self._stated.way_to(to)
+        stated = way[-1].tail if way and not self._is_a_relays(way[-1].tail) else None
         if target.relay and not self._has_a_stated_figure(to):
             return self._far_relay(target)
         has_waited = target.echoer is not None or now >= target.unsure_since + SILENCE_S
         is_open = _is_open(now, self._scout.routers.get(target.way, target))
-        if not (is_open and (has_waited or target.way in self._tailed_ways)):
+        if not (is_open and (has_waited or (target.way in self._tailed_ways and not self._passes_a_relay(way)))):
             return None
         return stated or self._router_name(self._first_way(target.way, to))
 
@@ -321,16 +340,14 @@ class PlainLinks:
         return interface.first_way(way, to) if interface else way
 
     def _has_a_stated_figure(self, to: Address) -> bool:
-        stated = self._stated_link_to(to)
-        return bool(stated and self._stated[stated].mbps and not self._is_a_relays(stated))
+        """A relay that has the name of a link on the way takes over all that lies beyond that link."""
+        way = self._stated.way_to(to)
+        return any(each.mbps for each in way) and not self._passes_a_relay(way)
 
     def _greet_if_new(self, now: float, relay: Address) -> None:
         """The stated link may bear that relay's name, and is then a gap."""
         if not self._gaps.neighbour_at(relay):
             self._gaps.greet(now, relay)
-
-    def _find_stated_link(self, to: Address) -> str | None:
-        return next((name for name, each in self._stated.items() for network in each.networks if to in network), None)
 
     def _is_a_relays(self, name: str) -> bool:
         return name in self._gaps.greetings.relays or any(name in each.neighbours for each in self._interfaces)
@@ -351,6 +368,7 @@ class PlainLinks:
     def _link(self, name: str) -> PlainLink:
         if name not in self._links:
             self._links[name] = PlainLink(name)
+            self._links[name].configure(self._stated.settings(name))
         return self._links[name]
 
     def _ping(self) -> None:
@@ -385,7 +403,7 @@ class PlainLinks:
         self._tailed_ways -= {way for way, echoer in echoers if echoer}
         for name, link in list(self._links.items()):
             link.seat(now, busy[name])
-            if now - link.asked_at >= FORGET_S and name not in self._stated:
+            if now - link.asked_at >= FORGET_S and name not in self._stated.fenced:
                 del self._links[name]
 
     def _note_busy(self, now: float, drawing: set[Address]) -> None:

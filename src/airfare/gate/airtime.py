@@ -1,0 +1,200 @@
+"""Turns capacities of airtime into the ceilings and turns in bytes that HTB can hold. Nothing here does any I/O.
+
+HTB counts every byte alike, in one direction, in a tree of a few levels. Three things do not fit that:
+
+- A slow station's bytes cost more. Its sector's ceiling follows the last step's mix of stations, and while the sector
+  is full the station's turns are shorter.
+- Some links share their air: the two directions of a half-duplex sector, and the sectors on one channel.
+- A link that is too deep for HTB has no class above its children's.
+
+In the last two, each member's ceiling is what it would get by max-min fairness if it wanted all, and the others went on
+as in the last step. So the ceilings add up to more than the capacity, and a sudden change is left to the probes.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
+
+from airfare.gate.capacity import Capacity
+from airfare.gate.classes import TURN_STEP, stepped
+from airfare.gate.nodes import Charge, Household, Link
+from airfare.gate.numbers import Direction
+from airfare.gate.shares import BUSY_KBPS, HEADROOM, LEAST_LEFT, Group
+from airfare.model.households import WEIGHTS
+
+HELD = 0.9  # of its ceiling. A member that uses so much is taken to want more.
+CEILING_STEP = 1.03
+MINIMUMS_SHARE = 0.9  # of a capacity, at most, so that a household with no minimum is not starved
+
+
+class Claim(NamedTuple):
+    streams: float  # They come first.
+    wanted: float  # by households
+    weight: float
+
+
+def ceiling_of(member: int, claims: Sequence[Claim], capacity: float) -> float:
+    """What one member would get if it wanted all."""
+    left = max(capacity - sum(each.streams for each in claims), LEAST_LEFT * capacity)
+    weights = sum(each.weight for each in claims)
+    for other in sorted((each for place, each in enumerate(claims) if place != member), key=_level):
+        if _level(other) >= left / weights:
+            break
+        left, weights = left - other.wanted, weights - other.weight
+    return min(claims[member].streams + left * claims[member].weight / weights, capacity)
+
+
+def _level(claim: Claim) -> float:
+    return claim.wanted / claim.weight
+
+
+def cost_in(link: Link, direction: Direction, station: Capacity) -> float:
+    """What one of a station's bytes takes of the capacity of the link whose air it uses.
+
+    A learned capacity does not count, since it may only be the share that the sector's own scheduler has given it.
+    """
+    own_kbps = link.groups[direction].capacity.most_kbps
+    return max(own_kbps / station.most_kbps, 1) if own_kbps < math.inf else 1
+
+
+def apportion(links: Sequence[Link], busy: Iterable[Household]) -> None:
+    """After the meters have been read. Each link comes after its parent."""
+    _note_own_costs(links, busy)
+    costs = {(link, direction): _charge(link, direction) for link in reversed(links) for direction in Direction}
+    ceilings_kbps = {group: group.limit_kbps for link in links for group in link.groups}
+    for (link, direction), cost in costs.items():
+        link.groups[direction].part = 1 / cost
+    for members in _shared_airs(links):
+        _share_air(members, costs, ceilings_kbps)
+    for link in links:
+        for direction, group in zip(Direction, link.groups, strict=True):
+            if group.is_divided:
+                _divide(link, direction, ceilings_kbps)
+
+
+def _note_own_costs(links: Sequence[Link], busy: Iterable[Household]) -> None:
+    for meter in (meter for link in links for meter in link.meters):
+        meter.own_cost = 1
+    for link in {each.link for each in busy if each.station}:
+        for direction in Direction:
+            uses = [(each.shares[direction].use_kbps, each.station) for each in link.households]
+            air = sum(kbps * (cost_in(link, direction, own.capacities[direction]) if own else 1) for kbps, own in uses)
+            link.meters[direction].own_cost = max(air / max(sum(kbps for kbps, _ in uses), BUSY_KBPS), 1)
+
+
+def _charge(link: Link, direction: Direction) -> float:
+    """Lists the bytes that cross a link. Returns their mean cost. Its children must have been charged first."""
+    meter = link.meters[direction]
+    meter.charges = [Charge(link, direction, meter.own_cost)] if link.households else []
+    meter.kbps, air_kbps = meter.own_kbps, meter.own_kbps * meter.own_cost
+    for child in link.children.values():
+        cost = cost_in(link, direction, child.groups[direction].capacity) if child.hop.is_station else 1
+        meter.charges += [Charge(each.link, direction, cost) for each in child.meters[direction].charges]
+        meter.kbps, air_kbps = meter.kbps + child.meters[direction].kbps, air_kbps + cost * child.meters[direction].kbps
+    return air_kbps / meter.kbps if meter.kbps >= BUSY_KBPS else 1
+
+
+_Member = tuple[Link, Direction]
+
+
+def _shared_airs(links: Sequence[Link]) -> Iterator[list[_Member]]:
+    """If any link on a channel is half duplex, that channel carries both directions."""
+    sharing: defaultdict[str | Link, list[Link]] = defaultdict(list)
+    for link in links:
+        if link.hop.channel or link.hop.half_duplex:
+            sharing[link.hop.channel or link].append(link)
+    for together in sharing.values():
+        is_one_air = any(each.hop.half_duplex for each in together)
+        for directions in [list(Direction)] if is_one_air else [[each] for each in Direction]:
+            members = ((link, direction) for link in together for direction in directions)
+            yield [(link, direction) for link, direction in members if link.hop.stated_kbps[direction] < math.inf]
+
+
+def _share_air(members: list[_Member], costs: dict[_Member, float], ceilings_kbps: dict[Group, float]) -> None:
+    """Each member learns the capacity of the whole air, as a rate of its own. So the others' bytes count for it too."""
+    whole_kbps = [link.groups[direction].capacity.most_kbps for link, direction in members]
+    charges = [link.meters[direction].charges for link, direction in members]
+    claims = [
+        _claim(*member, ceilings_kbps, costs[member] / kbps) for member, kbps in zip(members, whole_kbps, strict=True)
+    ]
+    for place, (link, direction) in enumerate(members):
+        group = link.groups[direction]
+        airtime = group.capacity.kbps / whole_kbps[place]
+        group.part *= ceiling_of(place, claims, airtime) / airtime
+        link.meters[direction].charges = [
+            each._replace(cost=each.cost * whole_kbps[place] / kbps)
+            for its_charges, kbps in zip(charges, whole_kbps, strict=True)
+            for each in its_charges
+        ]
+
+
+def _divide(link: Link, direction: Direction, ceilings_kbps: dict[Group, float]) -> None:
+    group, children = link.groups[direction], list(link.children.values())
+    group.own_portion = 1
+    if (kbps := group.limit_kbps) == math.inf:
+        kbps = max(link.meters[direction].kbps, BUSY_KBPS)  # The portions must be ready for its first cut.
+    claims = [_claim(child, direction, ceilings_kbps) for child in children]
+    if link.households:
+        own_kbps = max(link.meters[direction].own_kbps - group.streams_kbps, 0)
+        own_weight = sum(each.shares[direction].is_busy * each.listed.weight for each in link.households)
+        claims.append(Claim(group.streams_kbps, own_kbps / HELD, max(own_weight, 1)))
+        group.own_portion = ceiling_of(len(children), claims, kbps) / kbps
+    for place, child in enumerate(children):
+        child.groups[direction].portion = ceiling_of(place, claims, kbps) / kbps
+
+
+def _claim(link: Link, direction: Direction, ceilings_kbps: dict[Group, float], scale: float = 1) -> Claim:
+    """Only households that move bulk count for its weight, or each download's acknowledgements would count as one."""
+    group, kbps = link.groups[direction], link.meters[direction].kbps
+    wanted_kbps = group.capacity.kbps if kbps >= HELD * ceilings_kbps[group] else kbps - group.all_streams_kbps
+    shares = (home.shares[direction] for each in link.descendants() for home in each.households)
+    weight = sum(each.weight for each in shares if each.use_kbps - each.calls_kbps >= BUSY_KBPS + each.use_kbps / 10)
+    return Claim(scale * group.all_streams_kbps, scale * max(wanted_kbps, 0), max(weight, 1))
+
+
+def fitting_minimums(links: Sequence[Link], busy: Iterable[Household], direction: Direction) -> dict[Link, float]:
+    """The share of their minimums that each link's own households can have. Each link comes after its parent."""
+    asked_kbps = dict.fromkeys(links, 0.0)
+    for household in busy:
+        if kbps := household.listed.minimum(uploads=direction is Direction.UP):
+            asked_kbps[household.link] += min(kbps, HEADROOM * household.shares[direction].use_kbps)
+    for link in reversed(links):
+        if link.parent:
+            asked_kbps[link.parent] += asked_kbps[link]
+    fitting: dict[Link, float] = {}
+    for link, kbps in asked_kbps.items():
+        own = MINIMUMS_SHARE * link.groups[direction].left_kbps / kbps if kbps else 1
+        fitting[link] = min(own, fitting[link.parent] if link.parent else 1)
+    return fitting
+
+
+def weigh(household: Household, direction: Direction, minimum_kbps: float) -> None:
+    """Sets its turns. Those of a slow station are shorter only while its own sector is full."""
+    share, weight, held_to_kbps = household.shares[direction], household.listed.weight, math.inf
+    for link, cost in _costs(household, direction) if share.is_busy else ():
+        group, own_weight = link.groups[direction], household.listed.weight / cost
+        spare = max(1 - link.meters[direction].kbps / group.limit_kbps, 0)
+        weight = min(weight, own_weight) if spare < 1 - HELD else weight
+        if own_weight < WEIGHTS[0]:  # Even the shortest turn is too long, so a ceiling gives it what others leave.
+            left_kbps = HELD * share.use_kbps + spare * group.capacity.kbps / cost
+            held_to_kbps = min(held_to_kbps, max(own_weight * group.equal_kbps, left_kbps, minimum_kbps))
+    least_weight = min(minimum_kbps, HEADROOM * share.use_kbps) / share.group.equal_kbps if share.is_busy else 0
+    share.least_weight = min(_rounded_up(least_weight), WEIGHTS[1]) if least_weight > WEIGHTS[0] else 0
+    share.weight = max(weight if weight == household.listed.weight else _rounded_up(weight), share.least_weight)
+    share.held_to_kbps = stepped(held_to_kbps, CEILING_STEP) if held_to_kbps < math.inf else math.inf
+
+
+def _costs(household: Household, direction: Direction) -> Iterator[tuple[Link, float]]:
+    """The links on its way of which its bytes take more than others' do."""
+    station = household.station.capacities[direction] if household.station else None
+    link: Link | None = household.link
+    while link:
+        if station and (cost := cost_in(link, direction, station)) > 1:
+            yield link, cost
+        station, link = link.groups[direction].capacity if link.hop.is_station else None, link.parent
+
+
+def _rounded_up(value: float) -> float:
+    """So that its classes need not change at each step."""
+    return 1 / stepped(1 / value, TURN_STEP)

@@ -1,0 +1,84 @@
+"""The stated tree as a relay's streams meet it: which tail leads where, and which limits the tails share.
+
+A stream's tail is the last stated link on its way. Each link before that, and each channel, is a limit that it shares
+with other tails, and the allocator makes a group of each. Nothing here does any I/O.
+"""
+
+import zlib
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
+from functools import lru_cache
+
+from msgspec.structs import replace
+
+from airfare.model.households import Households
+from airfare.model.tree import StatedLink
+from airfare.protocol.constants import MAX_LOAD
+from airfare.protocol.ports import Link, LinkUse
+
+REMEMBERED_ADDRESSES = 4096
+MAX_FENCED = 128  # links that are fenced even while no stream crosses them. A larger tree needs a gate.
+
+
+class StatedTails:
+    def __init__(self, households: Households) -> None:
+        self.households, self._tree = households, households.tree
+        self.way_to = lru_cache(REMEMBERED_ADDRESSES)(households.way_to)
+        self.links = {link.tail: link for link in self._tree.links.values()}
+        self._parents = {link.parent for link in self.links.values()}
+        self.fenced = [tail for tail in self.links if self.settings(tail).prefixes][:MAX_FENCED]
+
+    def name_of(self, tail: str) -> str:
+        """As the operator and the gate have it."""
+        return self.links[tail].name if tail in self.links else tail
+
+    def way(self, tail: str) -> tuple[StatedLink, ...]:
+        return self._tree.way(self.name_of(tail))
+
+    def settings(self, tail: str) -> StatedLink:
+        """For its fence, which has no prefixes that other links may lie within."""
+        link = self.links.get(tail) or StatedLink(tail)
+        return replace(link, name=tail, prefixes=() if self._tree.is_around_another(link) else link.prefixes)
+
+    def with_shared_limits(
+        self, links: Mapping[str, Link], found_kbps: Mapping[str, int | None], uses: Mapping[str, LinkUse]
+    ) -> dict[str, Link]:
+        """`found_kbps` is a gate's figure for each link that it shapes.
+
+        A steward sees only the links on its own channel, and a gap to a relay has a channel to itself. So a limit that
+        several channels are under is split: each gets what its base layers take, and an equal part of the rest.
+        """
+        limits = {tail: dict(self._limits(tail, found_kbps)) for tail in links}
+        # The share of each limit that each channel's base layers take.
+        bases: defaultdict[int, defaultdict[int, float]] = defaultdict(lambda: defaultdict(float))
+        for tail, own in limits.items():
+            for number, kbps in own.items():
+                bases[number][links[tail].channel] += uses[tail].base_kbps / MAX_LOAD / kbps if tail in uses else 0
+
+        def share(number: int, channel: int) -> float:
+            total = sum(bases[number].values())
+            return bases[number][channel] / max(total, 1) + max(1 - total, 0) / len(bases[number])
+
+        def limited(tail: str, link: Link) -> Link:
+            shared = (
+                (number, max(round(kbps * share(number, link.channel)), 1)) for number, kbps in limits[tail].items()
+            )
+            return replace(link, shared_limits=tuple(shared))
+
+        return {tail: limited(tail, link) if limits[tail] else link for tail, link in links.items()}
+
+    def _limits(self, tail: str, found_kbps: Mapping[str, int | None]) -> Iterator[tuple[int, float]]:
+        """Each limit's number, and the rate at which this tail would fill it."""
+        way = self.way(tail)
+        rates = [found_kbps.get(each.name) or 1000 * (each.mbps or 0) for each in way]
+        for link, kbps, beyond, beyond_kbps in zip(way, rates, (*way[1:], None), (*rates[1:], 0), strict=False):
+            if kbps and beyond and beyond.station and beyond.mbps and link.mbps:
+                kbps = min(kbps, kbps * beyond.mbps / link.mbps, beyond_kbps)
+            if kbps and link.name in self._parents:
+                yield _number(f"link {link.name}"), kbps
+            if kbps and link.channel:
+                yield _number(f"channel {link.channel}"), kbps
+
+
+def _number(name: str) -> int:
+    return zlib.crc32(name.encode()) + 1

@@ -1,0 +1,140 @@
+"""A real relay and gate, given LibreQoS's files, before a plain core router and a tower with two sectors.
+
+a - b ~ c ~ d - households 7 and 8, on the sector "Nörd"
+          ~ e - households 9 and 10, on "South"
+
+The tower's backhaul carries 30 Mbps, and each sector 20.
+"""
+
+import asyncio
+import json
+import signal
+import time
+
+import pytest
+
+from airfare.model.stream import Result, State
+from tests.gate.test_gate import CALL, expect_no_loss, rates
+from tests.gate.test_libreqos import row, site
+from tests.gate.test_listing import LIBREQOS
+from tests.radio.linux.plain.chains import chain, download, household, set_mbps, start_relays, takes
+from tests.radio.linux.roofs import PATIENCE_S, at_the_top, stream, wait
+from tests.radio.linux.traffic import until
+
+pytestmark = pytest.mark.realtime
+
+SECTORS = {7: "Nörd", 8: "Nörd", 9: "South", 10: "South"}
+
+
+class Hill:
+    def __init__(self, roofs, tower="Hill"):
+        self.roofs, self._tower = roofs, tower
+        chain(roofs, "abcd")
+        roofs.wire("c", "e")
+        roofs.route("dcba", "default"), roofs.route("ecba", "default")
+        self.homes = {n: household(roofs, "abcd" if node == "Nörd" else "abce", n) for n, node in SECTORS.items()}
+        set_mbps(roofs, "b", "c", 30), set_mbps(roofs, "c", "d", 20), set_mbps(roofs, "c", "e", 20)
+        self.write("a", {tower: site(28, children={"Nörd": site(19), "South": site(19)})})
+        roofs["a"].configure('[households]\nfile = "ShapedDevices.csv"\n[gate]')
+
+    def write(self, relay, network):
+        rows = [row(n, f"10.64.{n}.0/24", node, 50) for n, node in SECTORS.items()]
+        (self.roofs[relay].folder / "ShapedDevices.csv").write_text(LIBREQOS + "".join(rows))
+        (self.roofs[relay].folder / "network.json").write_text(json.dumps(network))
+
+    def start(self, relays="A"):
+        start_relays(self.roofs, relays)
+        self.roofs["a"].start_gate()
+        wait(lambda: "South" in self.links(), "the gate")
+        time.sleep(3)
+        return self
+
+    def links(self):
+        """Each is a name, a parent, and then the figures for each direction."""
+        return {
+            each[0]: each
+            for each in (self.roofs.status("a").get("gate") or {"report": {"links": ()}})["report"]["links"]
+        }
+
+    def download(self, *numbers):
+        return [download(self.roofs, *self.homes[number]) for number in numbers]
+
+
+async def capacities_kbps(client, seconds=3):
+    """The median of each link's reports."""
+    seen = {}
+    for _ in range(2 * seconds):
+        await asyncio.sleep(0.5)
+        for link in (await client.status()).gate.report.links:
+            seen.setdefault(link.name, []).append(link.down.capacity_kbps or 0)
+    return {name: sorted(each)[len(each) // 2] for name, each in seen.items()}
+
+
+def test_a_sectors_fade_is_told_from_its_towers_and_each_is_followed(roofs):
+    hill = Hill(roofs).start()
+
+    async def story(client):
+        transfers = hill.download(7, 8, 9, 10)
+        assert await rates(transfers) == pytest.approx([6700] * 4, rel=0.15)
+        set_mbps(roofs, "c", "d", 6)
+        found_kbps = await rates(transfers)
+        learned = await capacities_kbps(client)
+        assert 4000 < learned["Nörd"] < 7000 and learned["Hill"] > 24_000 and sum(found_kbps[2:]) > 15_000
+        set_mbps(roofs, "c", "d", 20), set_mbps(roofs, "b", "c", 10)
+        await asyncio.sleep(5)
+        await expect_no_loss(roofs.traffic(roofs["a"].namespace, *hill.homes[9], 3478), CALL, 900, 0.06)
+        learned = await capacities_kbps(client)
+        assert 7000 < learned["Hill"] < 11_500 and min(learned["Nörd"], learned["South"]) > 12_000
+
+    roofs.play("a", story)
+
+
+def test_a_reload_that_moves_a_sector_loses_no_packet_of_a_call_and_keeps_what_was_learned(roofs):
+    hill = Hill(roofs).start()
+
+    async def story(client):
+        set_mbps(roofs, "c", "d", 6)
+        hill.download(7, 8)
+        await asyncio.sleep(3)
+        call = roofs.traffic(roofs["a"].namespace, *hill.homes[7], 3478)
+        listening = asyncio.create_task(expect_no_loss(call, CALL, 900, 0.06))
+        await asyncio.sleep(5)
+        hill.write("a", {"Ridge": site(28, children={"Nörd": site(18)}), "South": site(19)})
+        roofs["a"].relay.send_signal(signal.SIGHUP)
+        await until(lambda: hill.links()["Nörd"][1] == "Ridge", "the move", PATIENCE_S)
+        assert hill.links()["Nörd"][2][0] < 8000
+        await listening
+
+    roofs.play("a", story)
+
+
+def test_streams_to_two_sectors_are_admitted_against_their_tower(roofs):
+    hill = Hill(roofs).start()
+
+    async def story(client):
+        async def result(number):
+            return (await client.start(stream(f"to {number}", hill.homes[number][1], ((15_000, 90.0),)))).result
+
+        assert [await result(7), await result(9)] == [Result.OK, Result.REFUSED]
+        await client.stop("to 7")
+        async with at_the_top(client, "news", hill.homes[10][1]) as sender:
+            assert (sender.grant.state, sender.grant.tail) == (State.ACTIVE, "South")
+
+    roofs.play("a", story)
+
+
+def test_a_relay_at_the_tower_takes_over_its_sectors_from_the_same_files(roofs):
+    hill = Hill(roofs, tower="c")
+    hill.write("c", {"c": site(28, children={"Nörd": site(19), "South": site(19)})})
+    roofs["c"].configure('[households]\nfile = "ShapedDevices.csv"')
+    hill.start("AC")
+
+    async def story(client):
+        async with at_the_top(client, "news", hill.homes[9][1]) as sender:
+            await until(lambda: takes(sender, "ac", tail=True), "the way through the tower", PATIENCE_S)
+            assert sender.grant.tail == "South"
+            await asyncio.sleep(4)
+            wide = await client.start(stream("wide", hill.homes[7][1], ((22_000, 90.0),)))
+            assert (wide.result, wide.cause.relay) == (Result.REFUSED, "c")
+
+    roofs.play("a", story)

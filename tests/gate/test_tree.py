@@ -1,0 +1,268 @@
+"""A gate before a stated tree, with a plain core router before the towers. Rates are in kbps of frames."""
+
+import math
+from statistics import fmean
+
+import pytest
+from msgspec.structs import replace
+
+from airfare.gate.learning import MOST_CALM, MOST_QUIET, MOST_URGENT, ROUND_S
+from airfare.gate.numbers import Part, household_class
+from airfare.gate.tree import DRAIN_S, Figures
+from airfare.model.tree import StatedLink
+from airfare.radio.linux.datapath.htb import TOP
+from tests.gate.towers import Air, Towers, got_kbps
+
+EITHER_WAY = pytest.mark.parametrize("has_timestamps", [True, False], ids=["timestamps", "round trips"])
+HILL = (
+    StatedLink("hill", mbps=70),
+    StatedLink("north", mbps=20, parent="hill"),
+    StatedLink("south", mbps=20, parent="hill"),
+    StatedLink("east", mbps=20, parent="hill"),
+    StatedLink("vale", mbps=50),
+    StatedLink("west", mbps=20, parent="vale"),
+)
+SECTORS = "north", "south", "east", "west"
+FULL_KBPS = 20_000
+
+
+def warm(towers):
+    """The gate meets the links while they are quiet."""
+    wanted = {home: home.wanted_kbps for home in towers.homes.values()}
+    for home in wanted:
+        home.wanted_kbps = [0, 0]
+    towers.run(6)
+    for home, kbps in wanted.items():
+        home.wanted_kbps = kbps
+    towers.run(5)
+    return towers
+
+
+def hill(busy=SECTORS, **options):
+    towers = Towers(*HILL, **options)
+    homes = {name: towers.add(name, 3, math.inf if name in busy else 0) for name in SECTORS}
+    return warm(towers), homes
+
+
+def learned(towers):
+    return {each.hop.name for each in towers.tree.links if each.capacities[0].kbps < each.capacities[0].stated_kbps}
+
+
+def delay_s(towers, name, way=0):
+    return fmean(towers.airs[name][way].delays_s)
+
+
+@EITHER_WAY
+@pytest.mark.parametrize("busy", [SECTORS, ["north"]], ids=["all busy", "the others idle"])
+def test_a_sectors_fade_is_followed_and_is_not_taken_for_its_towers(has_timestamps, busy):
+    towers, homes = hill(busy, has_timestamps=has_timestamps)
+    towers.airs["north"][0].kbps = 8000
+    towers.run(2)
+    towers.run(15)
+    assert learned(towers) == {"north"} and not towers.tree.stations
+    assert got_kbps(homes["north"]) > 0.88 * 8000 and delay_s(towers, "north") < 0.02
+    assert all(got_kbps(homes[name]) > FULL_KBPS for name in busy if name != "north")
+
+
+@EITHER_WAY
+@pytest.mark.parametrize("busy", [SECTORS, ["north"]], ids=["all busy", "the others idle"])
+def test_a_towers_fade_is_followed_and_is_not_taken_for_its_sectors(has_timestamps, busy):
+    towers, homes = hill(busy, has_timestamps=has_timestamps)
+    towers.airs["hill"][0].kbps = 12_000
+    towers.run(2)
+    towers.run(15)
+    assert learned(towers) == {"hill"} and delay_s(towers, "hill") < 0.02
+    assert got_kbps(home for name in busy if name != "west" for home in homes[name]) > 0.88 * 12_000
+    towers.airs["hill"][0].kbps = 75_000
+    towers.run(6)
+    towers.run(1)
+    assert all(got_kbps(homes[name]) > 0.9 * FULL_KBPS for name in busy)
+
+
+def test_a_tower_and_one_of_its_sectors_that_fade_together_are_both_learned():
+    towers, homes = hill()
+    towers.airs["hill"][0].kbps, towers.airs["north"][0].kbps = 30_000, 4000
+    towers.run(4)
+    towers.run(15)
+    assert delay_s(towers, "hill") + delay_s(towers, "north") < 0.04 and got_kbps(homes["north"]) > 0.8 * 4000
+    assert got_kbps(home for name in ("north", "south", "east") for home in homes[name]) > 0.85 * 30_000
+
+
+def test_a_sectors_fade_slows_no_sector_whose_households_answer_no_probe():
+    towers = Towers(*HILL)
+    loud, mute = towers.add("north", 3), towers.add("south", 3)
+    for home in mute:
+        home.answers = False
+    warm(towers).airs["north"][0].kbps = 8000
+    towers.run(3)
+    towers.run(15)
+    assert got_kbps(mute) > FULL_KBPS and got_kbps(loud) > 0.85 * 8000 and delay_s(towers, "north") < 0.03
+
+
+@pytest.mark.parametrize("others_kbps", [0, math.inf], ids=["alone", "among busy ones"])
+def test_one_weak_stations_queue_is_drained_and_its_sector_is_left_alone(others_kbps):
+    towers = Towers(*HILL)
+    (weak,), others = towers.add("north"), towers.add("north", 2, others_kbps)
+    weak.airs[0].append(own := Air(30_000))
+    warm(towers)
+    own.kbps = 2000
+    towers.run(3)
+    towers.run(15)
+    assert not learned(towers) and fmean(own.delays_s) < 0.03 and got_kbps([weak]) > 0.85 * 2000
+    assert not others_kbps or got_kbps([weak, *others]) > FULL_KBPS
+    own.kbps = 30_000
+    towers.run(20)
+    assert not towers.tree.stations
+
+
+@pytest.mark.parametrize("jitter_s", [0.005, 0.015])
+def test_jitter_is_taken_for_no_links_queue_and_no_stations(jitter_s):
+    towers, homes = hill(jitter_s=jitter_s)
+    towers.run(30)
+    assert all(got_kbps(each) > 0.95 * FULL_KBPS for each in homes.values())
+    assert all(got_kbps([home]) > 0.9 * FULL_KBPS / 3 for home in towers.homes.values())
+
+
+@pytest.mark.parametrize("is_told", [False, True], ids=["stated", "told by its radio"])
+@pytest.mark.parametrize("cost", [4, 8])
+def test_a_slow_station_gets_an_equal_share_of_its_sectors_airtime(is_told, cost):
+    station = StatedLink("barn", mbps=40 / cost, parent="north", station=True)
+    towers = Towers(StatedLink("north", mbps=40, learn=False), station)
+    strong, (slow,) = towers.add("north", 3), towers.add("north" if is_told else "barn")
+    slow.airs[0][:], slow.station_kbps = strong[0].airs[0], towers.airs["north"][0].kbps / cost
+    if is_told:
+        towers.tree.tell(towers.household(slow), Figures(41_140 / cost, math.inf, math.inf))
+    warm(towers).run(15)
+    towers.run(5)
+    assert got_kbps(strong) == pytest.approx(30_850, rel=0.08) and delay_s(towers, "north") < 0.005
+    assert got_kbps([slow]) == pytest.approx(10_285 / cost, rel=0.25)
+
+
+def test_a_slow_station_has_an_equal_share_of_a_full_backhaul():
+    station = StatedLink("barn", mbps=10, parent="north", station=True)
+    towers = Towers(StatedLink("hill", mbps=8), StatedLink("north", mbps=40, parent="hill"), station)
+    homes = towers.add("north") + towers.add("barn")
+    warm(towers).run(10)
+    assert got_kbps(homes[:1]) == pytest.approx(got_kbps(homes[1:]), rel=0.1)
+
+
+def test_the_two_directions_of_a_half_duplex_sector_share_its_airtime_by_households():
+    towers = Towers(StatedLink("north", mbps=40, half_duplex=True, learn=False))
+    towers.airs["north"] = (towers.airs["north"][0],) * 2
+    downloads, (upload,) = towers.add("north", 3), towers.add("north", 1, 0)
+    warm(towers).run(3)
+    assert got_kbps(downloads) > 0.98 * 40_000
+    upload.wanted_kbps[1] = math.inf
+    towers.run(6)
+    towers.run(5)
+    assert (got_kbps(downloads), got_kbps([upload], 1)) == pytest.approx((30_850, 10_285), rel=0.08)
+    assert delay_s(towers, "north") < 0.005
+
+
+def test_sectors_of_two_towers_share_a_channel_and_follow_its_fade():
+    towers = Towers(*(replace(each, channel="36") if each.name in ("north", "west") else each for each in HILL))
+    towers.airs["west"] = towers.airs["north"]
+    north, west = towers.add("north", 3), towers.add("west", 1, 0)
+    warm(towers).run(3)
+    assert got_kbps(north) > 0.98 * FULL_KBPS
+    west[0].wanted_kbps[0] = math.inf
+    towers.run(8)
+    towers.run(5)
+    assert (got_kbps(north), got_kbps(west)) == pytest.approx((15_400, 5140), rel=0.1)
+    towers.airs["north"][0].kbps = 10_000
+    towers.run(3)
+    towers.run(15)
+    assert got_kbps(north + west) > 0.85 * 10_000 and got_kbps(west) > 1500 and delay_s(towers, "north") < 0.03
+
+
+def deep_tree(narrow):
+    """A chain of twelve towers, each with a sector."""
+    names = [None, *(f"t{n}" for n in range(12))]
+    chain = [StatedLink(name, mbps=12 if name == narrow else 100, parent=names[n]) for n, name in enumerate(names[1:])]
+    return Towers(*chain, *(StatedLink(f"s{n}", mbps=50, parent=f"t{n}") for n in range(12)))
+
+
+@pytest.mark.parametrize("narrow", ["t1", "t3", "t8"])
+def test_a_tree_that_is_deeper_than_htb_holds_every_link_to_its_rate(narrow):
+    towers = deep_tree(narrow)
+    homes = [home for name in ("s8", "s9", "s11", "t10") for home in towers.add(name)]
+    warm(towers).run(5)
+    assert all(got_kbps([home]) == pytest.approx(12_340 / 4, rel=0.1) for home in homes)
+    assert delay_s(towers, narrow) < 0.005
+    classes = towers.tree.classes[0]
+
+    def depth(number):
+        return 0 if number == TOP else 1 + depth(classes[number].parent)
+
+    assert max(map(depth, classes)) == 8
+
+
+def test_a_fade_is_followed_deeper_than_htb_reaches():
+    towers = deep_tree(None)
+    homes = [home for name in ("s8", "s9", "s11") for home in towers.add(name, 2, 5000)]
+    warm(towers).airs["t8"][0].kbps = 10_000
+    towers.run(3)
+    towers.run(15)
+    assert got_kbps(homes) > 0.85 * 10_000 and delay_s(towers, "t8") < 0.03
+
+
+@pytest.mark.parametrize(("minimums", "expected"), [((10, 0), (10, 2.5)), ((40, 10), (14.4, 3.6))])
+def test_a_household_gets_its_minimum_of_a_full_link_or_a_part_in_proportion(minimums, expected):
+    towers = Towers(StatedLink("north", mbps=20))
+    homes = [towers.add("north", minimum_kbps=1000 * mbps)[0] for mbps in minimums]
+    others = towers.add("north", 3)
+    warm(towers).run(20)
+    towers.run(5)
+    assert [got_kbps([home]) / 1045 for home in homes] == pytest.approx(expected, rel=0.15)
+    assert got_kbps(others) > 0.07 * FULL_KBPS
+
+
+def test_a_radios_figure_holds_at_once_and_learning_goes_on_beneath_it_until_it_expires():
+    towers, homes = hill()
+    towers.tree.tell("north", Figures(12_000, math.inf, towers.now + 20))
+    towers.run(1)
+    assert got_kbps(homes["north"]) == pytest.approx(12_000, rel=0.02)
+    towers.airs["north"][0].kbps = 6000
+    towers.run(2)
+    towers.run(10)
+    assert got_kbps(homes["north"]) > 0.88 * 6000 and delay_s(towers, "north") < 0.02
+    towers.airs["north"][0].kbps = 22_000
+    towers.run(10)
+    towers.run(1)
+    assert got_kbps(homes["north"]) > FULL_KBPS
+
+
+def test_a_figure_above_the_stated_rate_changes_nothing():
+    towers, homes = hill()
+    towers.tree.tell("north", Figures(90_000, 90_000, math.inf))
+    towers.run(2)
+    assert got_kbps(homes["north"]) < 1.03 * FULL_KBPS
+
+
+def test_a_sector_that_moves_to_another_tower_keeps_its_capacity_and_its_old_queues_until_they_have_drained():
+    towers, homes = hill()
+    towers.airs["north"][0].kbps = 8000
+    towers.run(3)
+    queue = household_class(towers.household(homes["north"][0]).number, Part.BULK)
+    towers.reload(*(replace(each, parent="vale") if each.name == "north" else each for each in HILL))
+    assert towers.link("north").parent.hop.name == "vale" and towers.link("north").capacities[0].kbps < 9000
+    towers.run(DRAIN_S - 1)
+    assert queue in towers.tree.classes[0] and delay_s(towers, "north") < 0.03
+    towers.run(2)
+    assert queue not in towers.tree.classes[0] and list(towers.link("hill").children) == ["south", "east"]
+
+
+@pytest.mark.slow
+def test_many_fades_at_once_are_followed_with_a_bounded_number_of_probes():
+    tops = [StatedLink(f"t{n}", mbps=200) for n in range(12)]
+    towers = Towers(*tops, *(StatedLink(f"s{n}", mbps=20, parent=f"t{n // 6}") for n in range(72)))
+    for n in range(72):
+        towers.add(f"s{n}", 1, 15_000), towers.add(f"s{n}", 1, 0)
+    warm(towers).probes = 0
+    for n in range(0, 60, 2):
+        towers.airs[f"s{n}"][0].kbps = 8000
+    towers.run(2)
+    towers.run(2)
+    assert learned(towers) == {f"s{n}" for n in range(0, 60, 2)}
+    assert max(delay_s(towers, f"s{n}") for n in range(72)) < 0.03
+    assert towers.probes / 4 <= 2 * ((2 * MOST_URGENT + MOST_CALM) / ROUND_S + 2 * MOST_QUIET)
