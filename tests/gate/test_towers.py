@@ -138,3 +138,19 @@ def test_a_relay_at_the_tower_takes_over_its_sectors_from_the_same_files(roofs):
             assert (wide.result, wide.cause.relay) == (Result.REFUSED, "c")
 
     roofs.play("a", story)
+
+
+def test_a_gateway_that_only_observes_installs_no_queue_and_says_what_shaping_would_do(roofs):
+    hill, gateway = Hill(roofs), roofs["a"].namespace
+    roofs.observe("a")
+    hill.start()
+    set_mbps(roofs, "c", "d", 6)
+
+    async def story(client):
+        assert sum(await rates(hill.download(7, 7, 7, 8, 8, 8))) > 5000
+        assert 4500 < (await capacities_kbps(client))["Nörd"] < 7000
+
+    roofs.play("a", story)
+    assert {line.split()[1] for line in gateway.run("tc qdisc show").splitlines()} == {"noqueue", "clsact"}
+    shown = gateway.run(f"{roofs['a'].program} links")
+    assert "Shaping would now hold the downloads of Nörd to" in shown and "of Hill" not in shown

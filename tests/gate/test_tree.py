@@ -266,3 +266,27 @@ def test_many_fades_at_once_are_followed_with_a_bounded_number_of_probes():
     assert learned(towers) == {f"s{n}" for n in range(0, 60, 2)}
     assert max(delay_s(towers, f"s{n}") for n in range(72)) < 0.03
     assert towers.probes / 4 <= 2 * ((2 * MOST_URGENT + MOST_CALM) / ROUND_S + 2 * MOST_QUIET)
+
+
+def test_a_gate_that_only_observes_finds_a_fade_and_its_end_with_no_cut():
+    towers = Towers(*HILL, shapes=False)
+    homes = {name: towers.add(name, 3, 5000) for name in SECTORS}
+    warm(towers).airs["north"][0].kbps = 8000
+    towers.run(20)
+    meter = towers.link("north").meters[0]
+    assert learned(towers) == {"north"} and towers.link("north").capacities[0].kbps == pytest.approx(7600, rel=0.1)
+    assert (meter.fades, meter.queued_s > 18, meter.delay_s > 0.2) == (1, True, True)
+    assert got_kbps(homes["north"]) > 0.98 * 8000 and towers.link("hill").meters[0].queued_s == 0
+    towers.airs["north"][0].kbps = 21_000
+    towers.run(40)
+    assert not learned(towers) and meter.fades == 1
+
+
+def test_a_gate_that_only_observes_does_not_go_on_taking_a_longer_route_for_a_queue():
+    towers = Towers(*HILL, shapes=False)
+    (home,) = towers.add("north", 1, 5000)
+    warm(towers).detour_s = 0.05
+    for kbps in 5000, 1000, 5000:
+        home.wanted_kbps[0] = kbps
+        towers.run(3)
+    assert not learned(towers) and towers.link("north").meters[0].delay_s < 0.005

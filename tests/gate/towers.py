@@ -13,6 +13,7 @@ from airfare.gate.capacity import Capacity
 from airfare.gate.learning import Learning
 from airfare.gate.numbers import Part, household_class
 from airfare.gate.tree import Tree
+from airfare.gate.watching import WatchedCapacity
 from airfare.gate.ways import Ways
 from airfare.model.households import Households, ListedHousehold
 from airfare.model.tree import StatedTree
@@ -52,14 +53,14 @@ class Home:
 class Towers:
     """Each radio really carries a twentieth more than is stated. Only the core router and the homes answer probes."""
 
-    def __init__(self, *links, has_timestamps=True, jitter_s=0.0, shapes=True, learner=Capacity):
+    def __init__(self, *links, has_timestamps=True, jitter_s=0.0, shapes=True):
         self.stated, self.counters, self.homes = StatedTree(links), Counters(), {}
-        self.tree = Tree(CURVES, self.counters, learner)
+        self.tree = Tree(CURVES, self.counters, Capacity if shapes else WatchedCapacity)
         self.learning = Learning(self.tree)
         self.airs = {each.name: (Air(_real(each.mbps)), Air(_real(each.upload_mbps or each.mbps))) for each in links}
         self.now, self.probes, self._ticks, self._answers, self._order = 0.0, 0, 0, [], count()
         self._has_timestamps, self._jitter_s, self._shapes = has_timestamps, jitter_s, shapes
-        self._draw = random.Random(1)
+        self._draw, self.detour_s = random.Random(1), 0.0
 
     def add(self, link, number=1, kbps=math.inf, up_kbps=0, **plan):
         """Returns the new homes."""
@@ -161,7 +162,8 @@ class Towers:
                 heappush(self._answers, (now + there_s + back_s, next(self._order), question, now, its_time_s))
 
     def _wait_s(self, airs):
-        return 0.002 + sum(air.queue_s for air in airs) + bool(airs) * self._jitter_s * self._draw.expovariate(1)
+        beyond_s = self.detour_s + self._jitter_s * self._draw.expovariate(1) if airs else 0
+        return 0.002 + sum(air.queue_s for air in airs) + beyond_s
 
 
 def got_kbps(homes, way=0):

@@ -8,7 +8,7 @@ import typer
 from typer.core import TyperGroup
 
 from airfare import __version__
-from airfare.cli import doctor, gate, history, relay, setup, stream
+from airfare.cli import doctor, gate, history, links, relay, setup, stream
 from airfare.errors import UserError
 
 OPTIONAL_PACKAGES = ("airfare_video", "airfare_map", "airfare_lab")
@@ -16,7 +16,7 @@ OPTIONAL_PACKAGES = ("airfare_video", "airfare_map", "airfare_lab")
 
 PANELS = {
     "Set up a mesh": ("plan", "keygen", "setup", "check"),
-    "Look after it": ("why", "worst", "doctor", "map", "stream"),
+    "Look after it": ("links", "why", "worst", "doctor", "map", "stream"),
     "Run its services": ("relay", "gate", "origin", "ladder"),
     "For developers": ("lab",),
 }
@@ -38,6 +38,7 @@ app.command()(gate.gate)
 app.add_typer(stream.app, name="stream")
 app.command()(stream.why)
 app.command()(history.worst)
+app.command()(links.links)
 app.add_typer(setup.app)
 app.add_typer(doctor.app)
 for package in filter(find_spec, OPTIONAL_PACKAGES):

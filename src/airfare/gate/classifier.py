@@ -117,12 +117,12 @@ class Classifier:
             for packed in {noted[at : at + 16] for at in range(0, len(noted), 16)} - {bytes(16)}:
                 yield IPv6Address(packed).ipv4_mapped or IPv6Address(packed)
 
-    def picking_program(self, direction: Direction, queue_device: int) -> Program:
-        """It matches the packets that are to pass through the device with that index.
+    def picking_program(self, direction: Direction, queue_device: int | None) -> Program:
+        """It matches the packets that are to pass through the device with that index. With none, it only counts them.
 
         On the way down they meet it again as they leave that device, and Linux then skips the filter's action.
         """
-        is_down = direction is Direction.DOWN
+        comes_twice = direction is Direction.DOWN and queue_device is not None
         counting = self._count_crossing(direction)
         return [
             compute(PACKET, "=", R1),
@@ -135,14 +135,19 @@ class Classifier:
             *look_up(self._households.fd, _INDEX, "pass"),
             compute(RECORD, "=", R0),
             *self._choose_class(direction),
-            *([load(R1, 4, PACKET, _ARRIVED_BY), jump_if(R1, "==", queue_device, "crossing")] if is_down else []),
+            *(
+                [load(R1, 4, PACKET, _ARRIVED_BY), jump_if(R1, "==", queue_device or 0, "crossing")]
+                if comes_twice
+                else []
+            ),
             *self._check_lease(),
             *_count_offer(direction),
-            *([jump("match")] if is_down else []),
+            *([store(4, PACKET, _TC_INDEX, R2)] if queue_device else []),
+            *([jump("match")] if comes_twice else []),
             "crossing",
             *counting,
             "match",
-            compute(R0, "=", -1),
+            compute(R0, "=", -1 if queue_device else 0),
             EXIT,
             "stranger",
             *self._note_stranger(),
@@ -303,7 +308,7 @@ def _if_granted_here(label: str) -> Program:
 
 
 def _count_offer(direction: Direction) -> Program:
-    """It also writes the number of the class into the packet."""
+    """It leaves the number of the packet's class in `R2`."""
     first = 8 * 3 * direction
     return [
         load(R1, 4, PACKET, _LENGTH),
@@ -324,7 +329,6 @@ def _count_offer(direction: Direction) -> Program:
         compute(R2, "*", streams_class(1) - streams_class(0)),
         compute(R2, "+", streams_class(0)),
         "offered",
-        store(4, PACKET, _TC_INDEX, R2),
     ]
 
 

@@ -31,7 +31,7 @@ WITNESS_S = 20.0  # for which a household is probed after it was last busy, sinc
 STATION_DELAY_S, STATION_S = 0.03, 5.0  # A household that waits so much longer than another is probed for so long.
 HANDOVER_S = 1.0  # for the relay to hear of a new link, and to take its own queue for that link away
 UPLOADS_TRIAL_S, UPLOADS_CLEARED_S = 1.0, 5.0
-FADE, RECOVERY = 0.8, 0.95  # of a stated rate
+FADE, SAME_FADE_S = 0.8, 60.0  # A link has faded below this share of its stated rate. Dips so close are one fade.
 DELAY_WEIGHT = 0.2  # of each round, in the delay that is reported
 
 _NO_DELAYS = Delays(0, 0)
@@ -77,7 +77,7 @@ class Learning:
         links = self._tree.links
         for link in links:
             _seat(now, link)
-            _note_fades(link, seconds)
+            _note_fades(now, link, seconds)
         ready_at = {node.hop.name: each.ready_at for node, each in self._notes.items() if isinstance(node, Link)}
         notes: dict[Node, _Notes] = {
             link: self._notes.get(link) or _Notes(ready_at.get(link.hop.name, now + HANDOVER_S))
@@ -221,15 +221,14 @@ def _seat(now: float, link: Link) -> None:
     link.panel.seat(members + [each.witness for each in (homes if needs_idle else recent)])
 
 
-def _note_fades(link: Link, seconds: float) -> None:
+def _note_fades(now: float, link: Link, seconds: float) -> None:
     for meter, capacity in zip(link.meters, link.capacities, strict=True):
         meter.delay_s = meter.delay_s if link.panel.is_heard else None
         meter.queued_s += seconds * ((meter.delay_s or 0) > QUEUED_S + JITTER_TIMES * capacity.jitter_s)
-        was_faded = meter.is_faded
-        limit_kbps = (RECOVERY if was_faded else FADE) * capacity.stated_kbps
-        meter.is_faded = capacity.kbps < limit_kbps < math.inf
-        meter.fades += meter.is_faded and not was_faded
-        meter.least_kbps = min(meter.least_kbps, capacity.kbps) if meter.is_faded else meter.least_kbps
+        is_faded = capacity.kbps < FADE * capacity.stated_kbps < math.inf
+        meter.fades += is_faded and now > meter.faded_at + SAME_FADE_S
+        meter.faded_at = now if is_faded else meter.faded_at
+        meter.least_kbps = min(meter.least_kbps, capacity.kbps) if is_faded else meter.least_kbps
 
 
 def _oldest(count: int, nodes: Iterable[Node]) -> list[Node]:

@@ -53,7 +53,7 @@ class Meter:
     queued_s: float = 0  # in all
     fades: int = 0
     least_kbps: float = math.inf  # the capacity in the worst of them
-    is_faded: bool = False
+    faded_at: float = -math.inf  # when it was last seen in one
 
 
 @dataclass(eq=False, slots=True)

@@ -113,16 +113,20 @@ class Queue:
         held = HeldTree(ours, has_fq_codel=await self._has_fq_codel())
         self._classes.take_changed()
         await self._send([request for _, request in held.change(self._classes, list(self._classes))])
-        picking = ebpf.load_classifier(self._classifier.picking_program(self._direction, ours.index))
+        await self._pick_out(places, ours.index)
+        self._held = held
+
+    async def _pick_out(self, places: list[_Place], to_index: int | None) -> None:
+        picking = ebpf.load_classifier(self._classifier.picking_program(self._direction, to_index))
         try:
             for place in places:
                 theirs = Requests(place.device)
                 with suppress(FileExistsError):
                     await self._send([theirs.add_hooks()])
-                await self._send([theirs.divert(picking, ours.index, place.hook)])
+                await self._send([theirs.divert(picking, to_index, place.hook)])
         finally:
             os.close(picking)
-        self._held, self._places = held, places
+        self._places = places
 
     async def _has_fq_codel(self) -> bool:
         await self._send([self._requests.set_class(TRIAL_CLASS, HtbClass(htb.TOP, 1, 1, 1, 1, 0, 1514))])
@@ -139,3 +143,20 @@ class Queue:
         for answer in await self._channel.change(lambda netlink: netlink.each(requests)) if requests else ():
             if isinstance(answer, OSError):
                 raise answer
+
+
+class Tap(Queue):
+    """For a gate that only observes. It has no device and no classes, and its filters only count."""
+
+    async def _place_for(self, interface: Device) -> _Place:
+        if await self._channel.change(lambda netlink: hooks_kind(netlink, interface.index)) == "ingress":
+            raise OSError(f"{interface.name} has an ingress queue, as SQM makes, so nothing can count what it sends")
+        return await super()._place_for(interface)
+
+    async def _is_whole(self) -> bool:
+        questions = [Requests(each.device).get_diversion(each.hook) for each in self._places or ()]
+        answers = await self._channel.change(lambda netlink: netlink.each(questions))
+        return all(isinstance(each, bytes) for each in answers)
+
+    async def _build(self, places: list[_Place]) -> None:
+        await self._pick_out(places, None)

@@ -2,16 +2,21 @@
 
 import math
 
-from airfare.gate.tree import Link, Tree
+from airfare.gate.tree import HEADERS, Household, Link, Tree
 from airfare.model.gate import GateLink, GateReport, LinkLoad
 from airfare.radio.linux.shaping.pace import PACE_HEADERS
 
 FADE = 0.9  # of the limit that was last reported
 
 
-def report_of(tree: Tree, trouble: str) -> GateReport:
+def report_of(tree: Tree, trouble: str, *, observes: bool = False) -> GateReport:
+    over_plan = sum(map(_is_over_its_plan, tree.busy)) if observes else 0
     return GateReport(
-        len(tree.busy), links=tuple(_link(each) for each in tree.links if each.is_in_use), trouble=trouble
+        len(tree.busy),
+        links=tuple(_link(each) for each in tree.links if each.is_in_use),
+        trouble=trouble,
+        observes=observes,
+        over_plan=over_plan,
     )
 
 
@@ -21,6 +26,11 @@ def is_urgent(old: GateReport, new: GateReport) -> bool:
         name not in before or (kbps or math.inf) < FADE * (before[name] or math.inf)
         for name, kbps in new.limits_kbps().items()
     )
+
+
+def _is_over_its_plan(household: Household) -> bool:
+    plans_kbps = household.listed.ceiling_kbps, household.listed.upload_ceiling_kbps
+    return any(kbps and each.use_kbps > HEADERS * kbps for each, kbps in zip(household.shares, plans_kbps, strict=True))
 
 
 def _link(link: Link) -> GateLink:

@@ -116,9 +116,9 @@ class Requests:
     def get_hooks(self) -> Request:
         return Request(_GET_QDISC, ECHO, self._about(0, _HOOKS))
 
-    def divert(self, program_fd: int, to_index: int, hook: Hook) -> Request:
-        """A filter that sends the packets that an eBPF program matches through an IFB device."""
-        options = _redirecting(to_index) + _running(program_fd)
+    def divert(self, program_fd: int, to_index: int | None, hook: Hook) -> Request:
+        """A filter that sends the packets that an eBPF program matches through an IFB device, if one is given."""
+        options = (_redirecting(to_index) if to_index else b"") + _running(program_fd)
         return Request(_NEW_FILTER, CREATE | EXCLUSIVE, self._about_filter(*hook.value) + _of_kind("bpf", options))
 
     def get_diversion(self, hook: Hook) -> Request:

@@ -1,0 +1,60 @@
+"""Estimates a link's capacity for a gate that only observes, and so cannot test it with a cut. It does no I/O."""
+
+from collections import deque
+
+from airfare.gate.capacity import FALL_S, LEAST_KBPS, QUEUED_S, SAFE_SHARE, Capacity, Sample
+
+SPAN_S = 1.0  # over which a rate is measured
+STEADY = 0.7  # A full link's rate stays within this factor.
+FLAT_S = 4.0  # A delay that stays the same for so long while the rate does not is a longer route.
+MEMORY_S = 30.0  # for which a capacity stands after the last queue, unless the link is seen to carry more
+
+
+class WatchedCapacity(Capacity):
+    def __init__(self, *, jitter_s: float = 0) -> None:
+        super().__init__(jitter_s=jitter_s)
+        self._samples: deque[Sample] = deque()  # of the last span
+        self._queued: deque[tuple[Sample, float]] = deque()  # those since the last clear one, each with the rate then
+
+    @property
+    def is_queued(self) -> bool:
+        return bool(self._queued)
+
+    def start_counting_again(self) -> None:
+        super().start_counting_again()
+        self._samples.clear()
+
+    def note(self, now: float, sample: Sample, later_kbit: float | None = None) -> bool:
+        self._note_jitter(sample)
+        samples = self._samples
+        samples.append(sample)
+        while len(samples) > 2 and sample.left_at - samples[1].left_at >= SPAN_S:
+            samples.popleft()
+        if not self.learns or (span_s := sample.left_at - samples[0].left_at) < SPAN_S:
+            return False
+        kbps = (sample.kbit - samples[0].kbit) / span_s
+        if not self.is_a_queue(sample.delay_s):
+            self._queued.clear()
+            if now >= self._rises_at:
+                self._rise(sample.left_at - samples[-2].left_at, 0)
+            self._believe(max(self.kbps, SAFE_SHARE * kbps))
+        elif all(self.is_a_queue(each.delay_s) for each in samples):
+            self._queued.append((sample, kbps))
+            if self._is_a_longer_route():
+                self._queued.clear()
+                self._believe(self.most_kbps)
+                return True
+            if sample.delay_s > QUEUED_S and sample.elastic_kbit - samples[0].elastic_kbit > LEAST_KBPS * span_s:
+                self._found_kbps, self._rises_at = kbps, now + MEMORY_S
+                self._believe(SAFE_SHARE * kbps)
+        return False
+
+    def _believe(self, kbps: float) -> None:
+        self.kbps = self.limit_kbps = min(kbps, self.most_kbps)
+
+    def _is_a_longer_route(self) -> bool:
+        if self._queued[-1][0].left_at - self._queued[0][0].left_at < FLAT_S:
+            return False
+        delays_s, rates = [each.delay_s for each, _ in self._queued], [kbps for _, kbps in self._queued]
+        self._queued.popleft()
+        return max(delays_s) - min(delays_s) < FALL_S and min(rates) < STEADY * max(rates) + LEAST_KBPS
