@@ -125,7 +125,7 @@ class Judge(Machines):
         if row and verdict is not Verdict.UNKNOWN:
             is_doomed = row.is_live and home.facts.rows[row.id].lapse.stage and verdict is Verdict.OK
             self.expect(not is_doomed, True, "a sender is told to go on while its stream is being abandoned")
-            mark = Mark.RANKED if row.is_live else Mark.FINAL
+            mark = Mark.LIVE if row.is_live else Mark.FINAL
             reply = Reply(verdict, None, home.version(row, mark), home.receipt(row))
         if self.log is not None:
             shown = request.receipt and request.receipt.row.id

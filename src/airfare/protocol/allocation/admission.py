@@ -25,7 +25,7 @@ from airfare.protocol.allocation.constants import (
     VACATED_S,
 )
 from airfare.protocol.allocation.facts import Clearance, LinkFacts
-from airfare.protocol.constants import MAX_LOAD, SEAT_S
+from airfare.protocol.constants import MAX_LOAD
 from airfare.protocol.wire import Obstacle, Standing
 from airfare.protocol.worker import breathe
 
@@ -58,10 +58,6 @@ class Queue:
     @cached_property
     def _spare_seats(self) -> Callable[[Group], float]:
         return cache(_count_spare_seats)
-
-    @cached_property
-    def _idle_seats(self) -> Callable[[Group], float]:
-        return cache(self._count_idle_seats)
 
     @cached_property
     def _vacated_seats(self) -> Callable[[Group], float]:
@@ -120,24 +116,24 @@ class Queue:
         return obstacle, group
 
     def _verdict(self, path: Path, group: Group, airtime: float) -> Obstacle:
-        """A stream that moves, or that its home has recovered, needs no margin for fades. Nor do uncertain seats.
+        """A stream that moves needs no margin for fades. Nor do uncertain seats.
 
         Nor does a start that has queued, or the last seats would go to one start after another, and the rest time out.
         """
-        load, idle = group.load, self._idle_for(path, group)
+        load = group.load
         limit = (
             RESUME_LIMIT if path.facts.terms.waited_s is None or path.facts.reserved or path.has_queued else ADMIT_LIMIT
         )
         needed = self._ahead[group] + airtime
-        fits = load.certain - idle + needed <= limit and self._taken(path, group) + needed <= RESUME_LIMIT
+        fits = load.certain + needed <= limit and self._taken(path, group) + needed <= RESUME_LIMIT
         vacated = self._vacated_for(path, group) if not fits or path.facts.obstacle_elsewhere else 0
         if vacated and load.certain + vacated + airtime > REFUSE_LIMIT:
             return Obstacle.REFUSED
         if fits:
             return Obstacle.NONE
-        if load.certain - idle + airtime > REFUSE_LIMIT:
+        if load.certain + airtime > REFUSE_LIMIT:
             return Obstacle.REFUSED
-        return Obstacle.EXPIRING if load.admitted - idle + airtime > REFUSE_LIMIT else Obstacle.QUEUED
+        return Obstacle.EXPIRING if load.admitted + airtime > REFUSE_LIMIT else Obstacle.QUEUED
 
     def _vacated_for(self, path: Path, group: Group) -> float:
         """Returns the load of the streams that have just ended, if it counts against this start.
@@ -181,23 +177,9 @@ class Queue:
     def _taken(self, path: Path, group: Group) -> float:
         """Returns the load of the seats that count against it, which leaves out those that it would take over."""
         counted = path.stream.counted
-        links = counted if path.facts.terms.unfollowed else path.route.links
-        own = [link for link in links if link.kbps and not counted[link].certain and counted[link].seats]
+        own = [link for link in path.route.links if link.kbps and not counted[link].certain and counted[link].seats]
         own_load = sum([counted[link].seats / link.kbps for link in own if group in link.groups])
-        return group.load.seats - own_load - self._spare_seats(group) - self._idle_for(path, group)
-
-    def _idle_for(self, path: Path, group: Group) -> float:
-        """A recovered stream cannot be refused, so it would wait for ever behind a stream that never fits.
-
-        It therefore leaves out the seats that have been empty for longer than they are promised.
-        """
-        return self._idle_seats(group) if path.facts.terms.unfollowed else 0
-
-    def _count_idle_seats(self, group: Group) -> float:
-        streams = {path.stream: None for path in paths_in([group]) if path.facts.standing >= Standing.ADMITTED}
-        idle = [each for each in streams if all(self._now >= path.idle_since + SEAT_S for path in each.paths)]
-        seats = [(link, sums.certain) for each in idle for link, sums in each.counted.items()]
-        return sum([kbps / link.kbps for link, kbps in seats if link.kbps and group in link.groups])
+        return group.load.seats - own_load - self._spare_seats(group)
 
 
 def _may_use_an_old_permit(path: Path) -> bool:

@@ -228,10 +228,6 @@ class Path:
         self.is_superseded = False  # a later path of its stream shows that it is owed no seat
         self.preemptions = 0
         self.declined_at = -math.inf  # when this zone last withheld a layer that its other zones allowed
-        self.idle_since = now  # since when its flow has had no layer, or infinity
-        for part in stream.paths:
-            if part.facts.terms is facts.terms and part.idle_since < self.idle_since:
-                self.idle_since = part.idle_since
         self.uncleared_since = math.inf  # since when this start has waited for clearance
         self.waits_since = math.inf  # for the airtime of its base layer
 

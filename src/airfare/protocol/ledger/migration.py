@@ -174,7 +174,7 @@ def _row(session: OldSession, manifest: OldManifest) -> Row:
         cap=(_cap_number(notes, manifest), session.cap or 0),
         senders=(version, notes.repeated_from),
         end=_end(session),
-        use=Use.RAN if notes.in_use or notes.begun is None else Use.TOLD,
+        use=Use.TOLD,
         begun_at=0.0 if may_be_a_retry else MAX_UPTIME_S,
     )
 

@@ -12,7 +12,7 @@ from airfare.protocol.allocation.policy import Policy
 from airfare.protocol.clock import Alarm
 from airfare.protocol.flows.head_end import HeadEnd, release_seats
 from airfare.protocol.flows.transit import Transit
-from airfare.protocol.sessions.session import Session, SessionPhase
+from airfare.protocol.sessions.session import Session
 from airfare.protocol.wire import Standing, Terms, to_log_scale
 from airfare.protocol.wire.packets import pack
 
@@ -54,6 +54,5 @@ class Paths:
         """Returns the terms for a stream's next path. `waited_s` is None if the stream may be owed a seat."""
         self.peers.mesh_time.reach(terms.asked_at)  # After a power cut, every clock may have gone back.
         epoch, count = self._next_serial()
-        unfollowed = session.phase is SessionPhase.UNFOLLOWED
         path_id = epoch % HALF * HALF + count % HALF
-        return replace(terms, path_id=path_id, unfollowed=unfollowed, lapsed=session.lapsed, waited_s=waited_s)
+        return replace(terms, path_id=path_id, lapsed=session.lapsed, waited_s=waited_s)
