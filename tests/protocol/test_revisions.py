@@ -8,8 +8,10 @@ from msgspec.structs import replace
 
 from airfare.model import stream
 from airfare.model.stream import NEW_NUMBER, Grant, Result, Revise, State, Why
-from airfare_lab.scenario import Crash, Partition, Pause, Restart, Resume
+from airfare.protocol.ledger.book import Book
+from airfare_lab.scenario import Crash, Heal, Partition, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
+from airfare_lab.simulator.hazards import DiskState, DiskTrouble, Hazards
 from tests.protocol.meshes import ask, chain, link, mesh, start, wait
 
 LIGHT, HEAVY = ((500, 55.0), (1000, 70.0)), ((1500, 60.0), (3000, 80.0))
@@ -131,6 +133,34 @@ def test_a_cap_stays_and_neither_it_nor_a_base_layer_can_pass_the_other():
     assert ask(simulation, "a", stream.Cap("s", 1200)).result is Result.INVALID
     wait(simulation, 10)
     assert (listed(simulation).cap, simulation.grant("s").kbps) == (2000, 1500)
+
+
+@pytest.mark.parametrize("is_cap_confirmed", [False, True])
+def test_a_change_that_got_no_answer_gives_way_to_a_confirmed_one_when_the_only_replica_that_has_it_is_back(
+    is_cap_confirmed, monkeypatch
+):
+    def cut_off_and_write(*arguments, **fields):
+        monkeypatch.undo()
+        simulation.add(Partition(simulation.now, ("a", "w")))
+        write(*arguments, **fields)
+
+    write = Book._write_terms
+    monkeypatch.setattr(Book, "_write_terms", cut_off_and_write)
+    links = [link("ab"), *(link(f"a{name}", channel=n) for n, name in enumerate("wxy", 2))]
+    faults = Crash(17, "a"), Crash(17, "w"), Heal(18), Restart(19, "a"), Restart(40, "w")
+    scenario = mesh(links, start(1, "ab", ladder="light"), *faults, ladders=LADDERS, duration_s=60)
+    simulation = Simulation(scenario, Hazards(disks=(DiskTrouble("a", 14, 18, DiskState.FULL),)))
+    changes = stream.Cap("s", 1200), Revise("s", HEAVY, 1.0)
+    unanswered, confirmed = reversed(changes) if is_cap_confirmed else changes
+    simulation.run_until(15)
+    simulation.hosts["a"].ask(unanswered, lambda _: None)
+    simulation.run_until(30)
+    assert (listed(simulation).stream.ladder, listed(simulation).cap) == (LIGHT, None)
+    assert ask(simulation, "a", confirmed).result is Result.OK
+    simulation.run_until(50)
+    assert simulation.relay("a").status().salvaged == ("s",)
+    found = listed(simulation).stream.ladder, listed(simulation).cap, simulation.grant("s").kbps
+    assert found == ((LIGHT, 1200, 1000) if is_cap_confirmed else (HEAVY, None, 3000))
 
 
 def test_a_late_copy_of_a_revision_undoes_neither_its_refusal_nor_a_later_revision():

@@ -14,7 +14,7 @@ from verify.ledger.hubs import Hub
 from verify.ledger.outvotings import Outvoting, Overriding
 from verify.ledger.outwaitings import Forgetting, Outwaiting
 from verify.ledger.overtakings import Overtaking
-from verify.ledger.revisings import Revising
+from verify.ledger.revisings import Conflicting, Revising
 from verify.ledger.small_cases import SmallCase
 from verify.ledger.stories import Story
 from verify.ledger.strandings import Stranding
@@ -46,7 +46,7 @@ def cases(quick: bool) -> Iterator[Model[Any]]:
         yield from (Stories(range(first, first + 150)) for first in (0, 150))
         yield from (Stories(range(50), kind) for kind in (Overtaking, Outvoting, Overriding, Outwaiting, Forking))
         yield from (Stories(range(20), Hub), Stories(range(20), Forgetting), Stories(range(50, 100), Stranding))
-        yield Stories(range(150), Revising)
+        yield from (Stories(range(150), kind) for kind in (Revising, Conflicting))
         return
     yield SmallCase(2, bad=1, requests="cap stop")
     yield SmallCase(2, bad=1, requests="cap cap")
@@ -59,6 +59,6 @@ def cases(quick: bool) -> Iterator[Model[Any]]:
     yield SmallCase(1, bad=2, requests="cap stop")
     yield SmallCase(1, bad=1, requests="start again stop", has_a_stream=False)
     yield from (Stories(range(2000), kind) for kind in (Stranding, Overtaking, Outvoting, Overriding, Outwaiting, Hub))
-    yield from (Stories(range(2000), kind) for kind in (Forgetting, Forking))
+    yield from (Stories(range(2000), kind) for kind in (Forgetting, Forking, Conflicting))
     yield from (Stories(range(first, first + 2000), Revising) for first in range(0, 8000, 2000))
     yield from (Stories(range(first, first + 2000)) for first in range(0, 40_000, 2000))

@@ -8,7 +8,7 @@ from verify.ledger import Stories
 from verify.ledger.forks import Forking
 from verify.ledger.outvotings import Outvoting, Overriding
 from verify.ledger.outwaitings import Forgetting, Outwaiting
-from verify.ledger.revisings import Revising
+from verify.ledger.revisings import Conflicting, Revising
 from verify.ledger.strandings import Stranding
 
 
@@ -18,5 +18,5 @@ def cases(quick: bool) -> Iterator[Model[Any]]:
     yield Stories(range(300), Outvoting)
     yield Stories(range(50), Overriding)
     yield Stories(range(300), Forking)
-    yield Stories(range(1000), Revising)
+    yield from (Stories(range(1000), kind) for kind in (Conflicting, Revising))
     yield Stories(range(10_000))

@@ -103,6 +103,13 @@ class Judge(Machines):
             assert not is_promised, claim
             self.tally[f"beyond the bounds: {claim}"] += 1
 
+    def yields(self, earlier: Row, row: Row) -> bool:
+        """Whether an earlier cap or base layer must give way to the present ones, and may do so."""
+        pairs = (earlier.cap[1], row.revised_stream), (row.cap[1], earlier.revised_stream)
+        has_a_conflict = any(0 < cap < stream.ladder[0][0] for cap, stream in pairs)
+        is_confirmed = earlier.cap > row.cap and earlier.cap[1] in self.done_caps
+        return has_a_conflict and earlier.changed < row.changed and not (is_confirmed and self.is_exact)
+
     def request(self, kind: str, name: str) -> Request:
         value = self.draw() if kind in ("start", "cap") else 0
         if kind == "cap":
@@ -225,7 +232,8 @@ class Judge(Machines):
         self.in_run[run, row.id] = version
         self.expect(version > (request.version or NEW_NUMBER), True, "a follower gets no higher version")
         if shown := request.receipt and request.receipt.row:
-            self.expect(row.end >= shown.end and row.cap >= shown.cap, True, "a receipt is ignored")
+            self.expect(row.end >= shown.end, True, "a receipt's end is ignored")
+            self.expect(row.cap >= shown.cap or self.yields(shown, row), True, "a receipt's cap is ignored")
         self.expect(not request.stops_any or bool(row.end), True, "a stop has no effect")
         dead = told.dead_caps | ({told.cap} - {cap} if exact else set())
         if request.kind == "cap" and not ended:

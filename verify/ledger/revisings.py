@@ -1,5 +1,7 @@
 """Random stories in which half of the caps are revisions of a stream's ladder and weight instead."""
 
+import math
+
 from airfare.model.stream import Revise, Version
 from airfare.protocol.ledger.book import Answer, Verdict
 from airfare.protocol.ledger.facts import Id, Revision, Row
@@ -44,13 +46,14 @@ class RevisedWorld(World):
         super()._judge_stream(run, request, row, version)
         if not row.is_live:
             return
+        self.expect(row.revised_stream.ladder[0][0] <= (row.cap[1] or math.inf), True, "a cap is below the base layer")
         before, now = self.revisions.get(row.id, Revision()), row.revision
         self.expect(now >= before, self.is_exact, "a revision is undone")
         has_changed = (now.ladder, now.weight) != (before.ladder, before.weight)
         is_late = has_changed and now.weight in self.answered
         self.expect(not is_late, self.is_exact, "a revision takes effect after its answer")
-        if request.receipt:
-            self.expect(now >= request.receipt.row.revision, True, "a receipt's revision is ignored")
+        if shown := request.receipt and request.receipt.row:
+            self.expect(now >= shown.revision or self.yields(shown, row), True, "a receipt's revision is ignored")
         self.revisions[row.id] = now
 
     def _check_stream(self, id: Id, told: Told, rows: list[Row], is_over: bool) -> None:
@@ -61,3 +64,34 @@ class RevisedWorld(World):
 
 class Revising(Story):
     world_type = RevisedWorld
+
+
+class Conflicting(Revising):
+    """Only an absent neighbour has a cap or a revision that got no answer, while the other kind is confirmed."""
+
+    def play(self) -> None:
+        world, rng = self.world, self.rng
+        world.begin_new()
+        world.ask("h", world.request("start", "news"))
+        for _ in range(rng.randint(1, 4)):
+            world.repair()
+            unanswered = [self._lose_a_change() for _ in range(rng.randint(1, 2))]
+            for request in rng.sample([*unanswered, None, None], rng.randint(1, 3)):
+                world.ask("h", request or world.request("cap", "news"))
+                world.links["h"] |= {node for node in world.nodes if rng.random() < 0.3}
+                world.work("h")
+                world.probe("h", {"news"}, [])
+        world.check_nothing_is_lost()
+
+    def _lose_a_change(self) -> Request:
+        """The home crashes before its own disk has the change."""
+        world, node = self.world, self.rng.choice(self.world.nodes)
+        request = world.request("cap", "news")
+        if number := world.attempt("h", request, is_awaited=False).number:
+            world.attempt("h", request := request._replace(number=number), is_awaited=False)
+        if node in world.links["h"]:
+            world.store(node, world.homes["h"].run, world.offer("h", node))
+        world.links["h"] -= {node}
+        world.boot("h")
+        world.work("h")
+        return request

@@ -8,7 +8,20 @@ from msgspec.structs import replace
 from airfare.model.stream import Stream
 from airfare.protocol.ledger.book import Receipt
 from airfare.protocol.ledger.census import Census
-from airfare.protocol.ledger.facts import Claim, Copy, End, Gone, Lapse, Lineup, Member, Panel, Replica, Row, Use
+from airfare.protocol.ledger.facts import (
+    Claim,
+    Copy,
+    End,
+    Gone,
+    Lapse,
+    Lineup,
+    Member,
+    Panel,
+    Replica,
+    Revision,
+    Row,
+    Use,
+)
 from airfare.protocol.ledger.receipts import Notary
 
 small = st.integers(0, 5)
@@ -20,6 +33,8 @@ rows = st.builds(
     id=st.tuples(st.integers(0, 1), small),
     claim=st.builds(Claim, stamps, small, st.booleans()),
     cap=st.tuples(stamps, small),
+    revision=st.builds(Revision, stamps),
+    changed=stamps,
     lapse=st.builds(Lapse, small, small),
     end=st.sampled_from(End),
     use=st.sampled_from(Use),

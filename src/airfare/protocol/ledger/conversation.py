@@ -182,5 +182,4 @@ def _epochs_in(fact: Fact) -> Iterator[int]:
         case Panel():
             yield from (lineup.epoch for lineup in fact.lineups)
         case Row():
-            stamps = fact.born, fact.claim.stamp, fact.cap[0], fact.senders[0], fact.revision.number
-            yield from (stamp[0] for stamp in stamps)
+            yield from (stamp[0] for stamp in (fact.born, *fact.stamps))
