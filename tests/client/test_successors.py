@@ -4,6 +4,7 @@ spare - home - far
 """
 
 import asyncio
+import shutil
 import signal
 import time
 from contextlib import aclosing, asynccontextmanager
@@ -187,6 +188,26 @@ def test_a_stop_that_only_the_dead_replica_has_ends_the_successor_once_that_is_b
             mesh.spare.start()
             await viewer.task
             assert (viewer.grants[-1].state, mesh.running()) == (State.STOPPED, {})
+
+    asyncio.run(run())
+
+
+def test_a_stream_gets_no_successor_while_its_home_has_read_no_disk_that_a_stop_can_be_on(mesh):
+    async def run():
+        async with watching(mesh) as viewer:
+            mesh.far.stop()
+            mesh.operate("DELETE", "film")
+            time.sleep(2 * QUIET_S)
+            mesh.home.stop()
+            shutil.rmtree(mesh.home.folder / "disk")
+            mesh.cut_the_power()
+            viewer.grants.clear()
+            await asyncio.sleep(12)
+            status = mesh.home.call("GET", "/v1/status")[1]
+            assert (status["in_doubt"], status["disks_read"], mesh.running()) == (["film"], 0, {})
+            mesh.spare.start()
+            await viewer.task
+            assert (viewer.grants[-1].state, viewer.most_kbps) == (State.STOPPED, 0)
 
     asyncio.run(run())
 

@@ -259,13 +259,15 @@ async def test_a_stream_that_takes_no_cap_since_its_home_trusted_its_disk_is_rep
 class Doubting(Home):
     """After a power cut, it lists none of its earlier streams until a replica is back."""
 
-    def __init__(self, old):
+    def __init__(self, old, has_its_disk=True):
         super().__init__()
+        self.has_its_disk = has_its_disk
         self.old, self.in_doubt = old, [name for name, grant in old.grants.items() if not grant.state.final]
 
     async def _status(self, request):
         status = {"name": "a", "ready": not self.in_doubt, "neighbours": {}, "replicas": ["b"], "links": []}
-        return web.json_response(status | {"price_total": 0, "dropped": {}, "in_doubt": self.in_doubt})
+        doubts = {"in_doubt": self.in_doubt} if self.has_its_disk or not self.in_doubt else {"disks_read": 0}
+        return web.json_response(status | {"price_total": 0, "dropped": {}} | doubts)
 
     def hear_the_replica(self):
         for table in "starts", "grants", "cap_of":
@@ -296,6 +298,19 @@ async def test_a_household_whose_cap_cannot_be_read_gets_its_base_layer_until_it
         home.hear_the_replica()
         await until(lambda: home.cap_in_force(name) != 500)
         assert home.caps == [500, cap]
+
+
+@pytest.mark.parametrize("cap", [None, 1000])
+@in_a_loop
+async def test_every_household_gets_its_base_layer_while_a_relay_with_a_new_disk_cannot_name_its_streams(
+    title, quick_searches, cap
+):
+    home = Doubting(await before_a_power_cut(title, cap), has_its_disk=False)
+    async with origin(title, home, terms=TERMS) as player:
+        names = await stream_of(player), await stream_of(player, "/to/other/small.m4s")
+        assert list(map(home.cap_in_force, names)) == [500, 500]
+        home.hear_the_replica()
+        await until(lambda: list(map(home.cap_in_force, names)) == [cap, None])
 
 
 @in_a_loop

@@ -466,6 +466,7 @@ async def test_a_cap_that_had_no_answer_is_lifted_when_it_is_no_longer_wanted(mo
             raise Unreachable("its answer was lost")
 
     interventions, unread = Interventions(Names(""), Memory()), UnreadStreams(Names(""), Memory())
+    unread.note_doubts((), knows_names=True)
     async with LosesAnswers("127.0.0.1:9") as client:
         booking = Booking(
             client, Stream("film", "b", ((500, 55), (1000, 70)), 0), 1, lambda: None, interventions, unread

@@ -19,11 +19,12 @@ class Doubts:
         self._read_at = -math.inf
 
     async def include(self, name: str) -> bool:
-        """Whether the home has just said that the stream is in doubt. Then no disk within its reach has a stop."""
+        """Whether the home has just said that the stream is in doubt, and has read a disk that any stop was saved on."""
         async with self._reading:
             if monotonic() > self._read_at + FRESH_S:
                 self._names = frozenset()
                 with suppress(ClientError):
-                    self._names = frozenset((await self._read_status()).in_doubt)
+                    status = await self._read_status()
+                    self._names = frozenset(() if status.disks_read == 0 else status.in_doubt)
                 self._read_at = monotonic()
             return name in self._names

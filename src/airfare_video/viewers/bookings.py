@@ -82,9 +82,9 @@ class Bookings:
             held = [booking for booking in self._starting() if not self.may_start_early(booking)]
             self.relay_trouble = None if status.ready or status.replicas else f"{relay} is still catching up."
             self.relay_shapes, self._relay_was_up_at = status.shapes, asked_at
-            self._relay_lists_all = status.ready and not status.missing_voters
-            self._unread.note_doubts(status.in_doubt)
-            awaited = status.ready, status.in_doubt, status.missing_voters, status.unread
+            self._relay_lists_all = status.ready and not status.missing_voters and status.disks_read is None
+            self._unread.note_doubts(status.in_doubt, knows_names=status.disks_read not in (0, 1))
+            awaited = status.ready, status.in_doubt, status.missing_voters, status.unread, status.disks_read
             if self._awaited_by_relay not in (None, awaited):
                 self._may_list_more.set()
             self._awaited_by_relay = awaited
