@@ -19,7 +19,7 @@ class Doubts:
         self._read_at = -math.inf
 
     async def include(self, name: str) -> bool:
-        """Whether the home has just said that the stream is in doubt, and has read a disk that any stop was saved on."""
+        """Whether the home has just said that the stream is in doubt, and has read a disk of every commit."""
         async with self._reading:
             if monotonic() > self._read_at + FRESH_S:
                 self._names = frozenset()

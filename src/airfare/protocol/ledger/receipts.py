@@ -24,7 +24,7 @@ class Notary:
         return urlsafe_b64encode(_mac(self._keys[0], data) + data).rstrip(b"=").decode()
 
     def check(self, text: str | None, stream: str) -> Receipt | None:
-        """Returns None unless this home signed the receipt, and for a stream of this name."""
+        """Returns None unless this home signed the receipt, and for a stream of this name before or after a rename."""
         if not text:
             return None
         try:
@@ -33,7 +33,8 @@ class Notary:
             receipt = _decode(data) if any(hmac.compare_digest(mac, _mac(key, data)) for key in self._keys) else None
         except (ValueError, DecodeError):
             return None
-        return receipt if receipt and receipt.row.name == stream else None
+        names = (receipt.row.name, receipt.row.former_name, receipt.row.name_aside) if receipt else ()
+        return receipt if stream in names else None
 
 
 def _mac(key: bytes, data: bytes) -> bytes:
