@@ -84,6 +84,13 @@ def test_a_cap_takes_one_round_trip_while_a_new_replica_gets_the_whole_ledger():
     assert max(waits) < 0.2
 
 
+def test_a_cap_does_not_wait_for_the_whole_ledger_although_no_quorum_is_left_without_an_emptied_replica():
+    simulation = gateway(8, 30_000, *off(HUBS[:4], FAULT_AT, FAULT_AT + 1, "empty"))
+    simulation.run_until(FAULT_AT + 1)
+    assert ask(simulation, "g", Cap("s1", 600)).result is Result.OK
+    assert max(len(simulation.hosts[hub].disk.saved) for hub in HUBS[:4]) < 20_000
+
+
 class TimedRelay(Relay):
     """The simulator's stopwatch counts the calls since the last step."""
 

@@ -11,6 +11,7 @@ from typing import Any
 from verify.explorer import Model
 from verify.ledger.forks import Forking
 from verify.ledger.hubs import Hub
+from verify.ledger.laggings import Lagging
 from verify.ledger.outvotings import Outvoting, Overriding
 from verify.ledger.outwaitings import Forgetting, Outwaiting
 from verify.ledger.overtakings import Overtaking
@@ -46,7 +47,7 @@ def cases(quick: bool) -> Iterator[Model[Any]]:
         yield from (Stories(range(first, first + 150)) for first in (0, 150))
         yield from (Stories(range(50), kind) for kind in (Overtaking, Outvoting, Overriding, Outwaiting, Forking))
         yield from (Stories(range(20), Hub), Stories(range(20), Forgetting), Stories(range(50, 100), Stranding))
-        yield from (Stories(range(150), kind) for kind in (Revising, Conflicting))
+        yield from (Stories(range(150), kind) for kind in (Revising, Conflicting, Lagging))
         return
     yield SmallCase(2, bad=1, requests="cap stop")
     yield SmallCase(2, bad=1, requests="cap cap")
@@ -61,4 +62,5 @@ def cases(quick: bool) -> Iterator[Model[Any]]:
     yield from (Stories(range(2000), kind) for kind in (Stranding, Overtaking, Outvoting, Overriding, Outwaiting, Hub))
     yield from (Stories(range(2000), kind) for kind in (Forgetting, Forking, Conflicting))
     yield from (Stories(range(first, first + 2000), Revising) for first in range(0, 8000, 2000))
+    yield from (Stories(range(first, first + 2000), Lagging) for first in range(0, 4000, 2000))
     yield from (Stories(range(first, first + 2000)) for first in range(0, 40_000, 2000))

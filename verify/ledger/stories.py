@@ -37,7 +37,7 @@ class Story:
         self.seen: list[dict[str, Reply]] = [{}, {}]  # by client and name, the last answer that had a receipt
         self.late_ones: list[Request] = []
         self.offers: list[tuple[str, int, Offer]] = []  # on their way from a run to a neighbour
-        self.acks: list[tuple[int, Replica, int]] = []  # on their way back
+        self.acks: list[tuple[int, Replica, Offer]] = []  # on their way back
 
     def play(self) -> None:
         world, rng = self.world, self.rng
@@ -50,6 +50,7 @@ class Story:
             if not world.homes:
                 world.boot("h", rng.randrange(4))
             getattr(self, step)(rng.choice(list(world.homes)))
+        world.lagging = frozenset()
         world.tally["stories"] += 1
         world.tally["stories within the bounds"] += world.is_exact
         self._check_the_join()
@@ -251,7 +252,7 @@ class Story:
                 self.offers.remove((node, run, offer))
             world.say("delivered to", node, "from run", run, offer)
             if world.store(node, run, offer):
-                self.acks.append((run, world.replica(node), offer.position))
+                self.acks.append((run, world.replica(node), offer))
         for ack in rng.sample(self.acks, min(2, len(self.acks))):
             world.say("acknowledged", ack)
             world.acknowledge(*ack)

@@ -10,6 +10,7 @@ from airfare.protocol.ledger.constants import (
     CATCH_UP_PAGES,
     MAX_KEPT_EPOCH,
     MAX_LEARNED,
+    STEP_FACTS,
     WANTED_ROWS,
     WINDOW,
 )
@@ -31,6 +32,7 @@ class Conversation:
         self.replica: Replica | None = None  # until the home has learned all that it has
         self.is_failing = False
         self.gets_all = False  # whether it has been sent every fact so far
+        self.gets_news = False  # the same, but for committed rows that its catch-up has yet to reach
         self._held: Held | None = None
         self._unread: list[RowBucket] = []  # the listed buckets in which it may have rows that the home lacks
         self._put_off: list[RowBucket] = []  # the same, but another neighbour is probably about to send them
@@ -42,7 +44,7 @@ class Conversation:
         self._changes = self._facts.changes  # in its other buckets, it has the first so many changes to the home's copy
         self._later_changes: dict[RowBucket, int] = {}  # or these, in the buckets that a catch-up has since sent
         self._caught_up: frozenset[int] = frozenset()  # the panels of which it has been told so
-        self._sent: deque[tuple[int, int]] = deque()  # how many pages make it hold each position
+        self._sent: deque[tuple[int, int, bool]] = deque()  # how many pages make it hold each position, and if wholly
         self._pipe = Pipe(peer, own_epoch, Topic.LEDGER, Topic.COPY, resume)
         self._pipe.send([encode(Hello(self._facts.digests))])
 
@@ -81,7 +83,7 @@ class Conversation:
         progress = pipe.progress
         self.is_failing = progress.is_failing
         while self.replica and self._sent and self._sent[0][0] <= progress.pages:
-            book.on_held(self.replica, self._sent.popleft()[1])
+            book.on_held(self.replica, *self._sent.popleft()[1:])
 
     def _ask_for_rows(self) -> None:
         """An empty disk gets most rows only once, since each neighbour is first asked for what no other has been."""
@@ -107,11 +109,16 @@ class Conversation:
     # To the neighbour
 
     def send_news(self, news: Sequence[bytes], read: frozenset[int]) -> None:
-        """Sends the latest changes to a replica that `gets_all`. One that has fallen behind catches up later."""
+        """Sends the latest changes to a replica that `gets_news`. One that has fallen behind catches up later."""
         if self._pipe.unconfirmed >= WINDOW:
-            self.gets_all = False
-        else:
+            self.fall_behind()
+        elif self.gets_all:
             self._send_last(news, read)
+        elif news:
+            self._send_commit(news)
+
+    def fall_behind(self) -> None:
+        self.gets_all = self.gets_news = False
 
     def catch_up(self, read: frozenset[int]) -> None:
         """Sends one step's share of what a replica lacks."""
@@ -122,12 +129,13 @@ class Conversation:
         self._digests.update((kind, facts.digests[kind]) for kind in kinds)
         for bucket in (bucket for bucket in differing if isinstance(bucket, tuple)):
             if self._pipe.must_pause(work):
-                self._pipe.send(batches(news))
+                self._send_share(news)
                 return
             is_listed, rows = bucket in self._listed, self._take_rows(bucket)
             news += rows
             work += BUCKET_ROWS if is_listed else 1 + len(rows)
-        self.gets_all, self._listed, self._later_changes = True, {}, {}
+        self.gets_all = self.gets_news = True
+        self._listed, self._later_changes = {}, {}
         self._send_last(list(batches(news)) or [encode(Facts([]))], read)
 
     def send_panels(self) -> None:
@@ -141,13 +149,24 @@ class Conversation:
         self._pipe.send(batches(news), Urgency.LAZY)
         self._digests[PANELS] = panels
 
+    def _send_share(self, facts: list[Fact]) -> None:
+        """The first share of a long catch-up has all that is uncommitted, so that no commit waits for the rest."""
+        if not self.gets_news and (rows := self._book.uncommitted_rows(STEP_FACTS)) is not None:
+            self.gets_news = True
+            self._send_commit(list(batches([*facts, *rows])) or [encode(Facts([]))])
+        else:
+            self._pipe.send(batches(facts))
+
+    def _send_commit(self, messages: Sequence[bytes]) -> None:
+        self._pipe.send(messages)
+        self._sent.append((self._pipe.queued, self._book.position, self.gets_all))
+
     def _send_last(self, messages: Sequence[bytes], read: frozenset[int]) -> None:
         """These bring it up to the present position. It then has all that the `read` panels have committed."""
         if not read <= self._caught_up:
             messages, self._caught_up = [*messages, encode(CaughtUp(tuple(sorted(read))))], read
         if messages:
-            self._pipe.send(messages)
-            self._sent.append((self._pipe.queued, self._book.position))
+            self._send_commit(messages)
         facts = self._facts
         self._digests, self._gone, self._changes = dict(facts.digests), dict(facts.gone), facts.changes
 
