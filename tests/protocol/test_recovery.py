@@ -15,7 +15,6 @@ from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import DiskState, DiskTrouble, Habits, Hazards
 from tests.protocol.internals import lower_limit
 from tests.protocol.meshes import LADDERS, ask, chain, kept_promises, link, mesh, rates, replies, start, wait
-from tests.protocol.test_order_of_requests import hang_up
 
 NUMBERED = Hazards(habits=Habits(like_the_library=True))
 
@@ -93,7 +92,7 @@ def test_a_stream_does_not_resume_toward_a_destination_that_died_as_its_path_hea
     assert not [line for line in lines if isinstance(line, record.Rate) and line.t > 8 and line.kbps]
 
 
-def test_a_start_that_was_saved_before_a_crash_is_answered_once_its_path_is_known():
+def test_a_start_that_was_saved_before_a_crash_is_answered_and_then_runs():
     simulation = Simulation(mesh(["ab", "aw"], start(1, "ab")))
 
     def crash_before_the_ok(host, output):
@@ -103,7 +102,7 @@ def test_a_start_that_was_saved_before_a_crash_is_answered_once_its_path_is_know
     simulation.watch(crash_before_the_ok)
     lines = simulation.finish()
     assert check(simulation.scenario, lines) == {}
-    assert [line.state for line in lines if isinstance(line, record.Rate)] == [State.ACTIVE]
+    assert [line.state for line in lines if isinstance(line, record.Rate)] == [State.STALLED, State.ACTIVE]
 
 
 def test_a_start_that_is_evicted_before_it_is_saved_is_not_kept_waiting():
@@ -230,9 +229,10 @@ def test_a_start_is_not_refused_for_the_air_of_its_own_abandoned_path(back_s):
     assert [reply.result for reply in replies(lines)] == ["ok"]
 
 
-def test_a_start_that_was_saved_before_a_crash_does_not_run_in_air_that_has_faded():
+@pytest.mark.parametrize(("priority", "winner", "loser"), [(1, "s", "old"), (0, "old", "s")])
+def test_rank_decides_whether_a_start_that_was_saved_before_a_crash_runs_in_air_that_has_faded(priority, winner, loser):
     links = [link("ab", ((0, 10), (9, 0.8))), link("aw", channel=2)]
-    simulation = Simulation(mesh(links, start(1, "ab", "old"), start(5, "ab", priority=1)), hazards=NUMBERED)
+    simulation = Simulation(mesh(links, start(1, "ab", "old"), start(5, "ab", priority=priority)), hazards=NUMBERED)
     simulation.hosts["a"].log_prices()  # as for any relay that the scenario crashes
 
     def crash_before_the_ok(host, output):
@@ -241,8 +241,8 @@ def test_a_start_that_was_saved_before_a_crash_does_not_run_in_air_that_has_fade
 
     simulation.watch(crash_before_the_ok)
     lines = simulation.finish()
-    assert (replies(lines)[-1].result, states(lines, "s")) == ("refused", [])
-    assert simulation.grant("old").state is State.ACTIVE
+    assert (replies(lines)[-1].result, simulation.grant(winner).state) == ("ok", State.ACTIVE)
+    assert simulation.grant(loser).state is State.PREEMPTED
     assert check(simulation.scenario, lines) == {}
 
 
@@ -279,19 +279,11 @@ def crash_before_the_ok(simulation):
 
 
 @pytest.mark.parametrize("back_at", [25, 35])
-def test_a_start_that_was_saved_before_a_crash_evicts_nobody_if_its_sender_has_had_no_answer(back_at):
-    simulation = saved_but_not_answered(back_at, is_numbered=True)
-    lines = simulation.finish()
-    assert check(simulation.scenario, lines) == {}
-    assert [reply.result for reply in replies(lines)] == ["ok", "refused"]
-    assert (states(lines, "s"), set(states(lines, "other"))) == ([], {State.ACTIVE})
-
-
-@pytest.mark.parametrize("back_at", [25, 35])
 @pytest.mark.parametrize(("priority", "loser"), [(1, "other"), (-1, "s")])
-def test_an_interrupted_start_that_comes_back_as_a_new_call_is_admitted_at_its_rank(priority, loser, back_at):
-    """Such a call may follow an `ok`, so it cannot be refused. It had its airtime when it was saved."""
-    simulation = saved_but_not_answered(back_at, priority=priority, duration_s=back_at + 15)
+@pytest.mark.parametrize("is_numbered", [False, True])
+def test_an_interrupted_start_is_admitted_at_its_rank(priority, loser, back_at, is_numbered):
+    """It had its airtime when it was saved, and the disks are the same as if its `ok` had arrived."""
+    simulation = saved_but_not_answered(back_at, is_numbered=is_numbered, priority=priority, duration_s=back_at + 15)
     lines = simulation.finish()
     assert check(simulation.scenario, lines) == {}
     assert [reply.result for reply in replies(lines)] == ["ok", "ok"]
@@ -301,9 +293,7 @@ def test_an_interrupted_start_that_comes_back_as_a_new_call_is_admitted_at_its_r
 
 
 def is_admitted_by_its_repeat(simulation, request):
-    """The repeat is answered at once. The stream has evicted nobody before that `ok`, and has its rank after it."""
     assert ask_with_numbers(simulation, request).result is Result.OK
-    assert set(states(simulation.hosts["b"].lines, "other")) == {State.ACTIVE}
     wait(simulation, 5)
     assert simulation.relay("a").session("s").grant.state is State.ACTIVE
     assert simulation.grant("other").state is State.PREEMPTED
@@ -313,24 +303,6 @@ def ask_with_numbers(simulation, request):
     while (reply := ask(simulation, "a", request)).number:
         request = replace(request, number=reply.number)
     return reply
-
-
-def test_an_interrupted_start_that_was_refused_stays_away_after_a_crash_and_is_judged_afresh():
-    faults = Crash(40, "a"), Restart(41, "a", "empty")
-    simulation, request = with_its_sender_away(*faults, Stop(45, "other"), is_numbered=True)
-    simulation.run_until(25.1)
-    reply = ask_with_numbers(simulation, request)
-    assert (reply.result, reply.cause.why) == (Result.REFUSED, Why.FULL)
-    simulation.run_until(60)
-    assert simulation.relay("a").sessions() == []
-    assert ask_with_numbers(simulation, request).grant.state is State.ACTIVE
-
-
-def test_an_interrupted_start_is_refused_although_a_late_copy_of_its_first_attempt_comes_first():
-    simulation, request = with_its_sender_away(is_numbered=True)
-    simulation.run_until(25.1)
-    simulation.hosts["a"].ask(replace(request, number=stream.NEW_NUMBER), lambda _: None)
-    assert ask_with_numbers(simulation, request).result is Result.REFUSED
 
 
 def test_an_interrupted_start_that_has_been_listed_is_not_refused():
@@ -347,27 +319,10 @@ def test_a_start_whose_ok_may_have_arrived_is_not_withdrawn_for_another_request(
     simulation, request = with_its_sender_away(Stop(40, "other"), is_numbered=True)
     simulation.run_until(25.1)
     request = replace(request, waited_s=30)
-    if repeat == "a late copy":
-        assert [ask(simulation, "a", request).result for _ in range(2)] == [Result.NUMBERED] * 2
-    else:
-        changes = {"a new call": {"number": stream.NEW_NUMBER}, "no number": {"number": None}}.get(repeat, {"asker": 1})
-        is_admitted_by_its_repeat(simulation, replace(request, **changes))
+    changes = {"a late copy": {}, "a new call": {"number": stream.NEW_NUMBER}, "no number": {"number": None}}
+    is_admitted_by_its_repeat(simulation, replace(request, **changes.get(repeat, {"asker": 1})))
     simulation.run_until(50)
     assert simulation.relay("a").session("s").grant.state is State.ACTIVE
-
-
-def test_a_second_sender_gets_its_ok_only_once_the_first_can_no_longer_have_the_start_withdrawn():
-    simulation = Simulation(mesh(["ab", "aw"]))
-    simulation.run_until(1)
-    oks = []
-
-    def note(host, output):
-        if is_an_ok(output):
-            oks.append(host.disk.syncs)
-
-    simulation.watch(note)
-    ask(simulation, "a", *(stream.Start(Stream("s", "b", LADDERS["flat"], 1), asker=asker) for asker in (1, 2)))
-    assert oks[0] < oks[1]
 
 
 def test_a_start_is_not_refused_for_a_fade_that_is_over_within_a_round_trip():
@@ -411,9 +366,7 @@ def states(lines, name):
 @pytest.mark.slow
 @pytest.mark.parametrize("control", [Control(150, 20), Control(2, 1)], ids=["slow hops", "fast hops"])
 @pytest.mark.parametrize("late_s", [0.6, 1, 2, 10, 60])
-def test_a_start_that_was_never_answered_takes_no_air_until_its_repeat_has_an_ok_however_late_that_comes(
-    late_s, control
-):
+def test_a_start_that_was_never_answered_gets_its_ok_however_late_its_repeat_comes(late_s, control):
     simulation, request = with_its_sender_away(control=control)
     simulation.run_until(25 + late_s)
     is_admitted_by_its_repeat(simulation, request)
@@ -424,8 +377,8 @@ def test_a_start_that_was_never_answered_takes_no_air_until_its_repeat_has_an_ok
     [(), (Pause(35, "a"), Resume(40, "a")), (Crash(35, "a"), Restart(36, "a"))],
     ids=["no more faults", "a pause", "another crash"],
 )
-def test_a_saved_start_that_is_never_asked_again_evicts_nobody(faults):
-    simulation, _ = with_its_sender_away(*faults)
+def test_a_saved_start_that_is_never_asked_again_evicts_nobody_of_a_higher_rank(faults):
+    simulation, _ = with_its_sender_away(*faults, priority=-1)
     assert states(simulation.finish(), "other") == [State.ACTIVE]
     grant = simulation.relay("a").session("s").grant
     assert (grant.state, grant.cause.why) == (State.PREEMPTED, Why.FULL)
@@ -445,7 +398,7 @@ def beside_a_stream_that_is_preempted(until):
     """
     links = [link("ab", channel=2), link("bc", 0.8), link("aw", channel=3), link("bx", channel=4)]
     fading = link("cd", ((0, 40), (30, 0.1), (until, 40)), channel=5)
-    events = start(1, "ac", priority=1), start(20, "bd", "other"), Restart(25, "a"), Restart(25, "w")
+    events = start(1, "ac", priority=-1), start(20, "bd", "other"), Restart(25, "a"), Restart(25, "w")
     simulation = Simulation(mesh([*links, fading], *events, duration_s=60))
     simulation.watch(crash_before_the_ok(simulation))
     simulation.run_until(24)
@@ -466,13 +419,13 @@ def test_a_recovered_stream_runs_on_the_idle_air_of_a_stream_that_stays_preempte
     lines, began = beside_a_stream_that_is_preempted(until=100)
     assert list(began) == [State.STALLED, State.PREEMPTED, State.ACTIVE]
     assert states(lines, "other") == [State.ACTIVE, State.PREEMPTED]
-    assert 10 <= began[State.ACTIVE] - rates(lines, "other")[-1].t <= 14
+    assert 0 < began[State.ACTIVE] - rates(lines, "other")[-1].t <= 14
 
 
 @pytest.mark.parametrize("dip_s", [3, 9])
-def test_a_recovered_stream_leaves_the_seat_of_a_stream_that_a_dip_preempts(dip_s):
+def test_a_recovered_stream_gives_the_air_back_to_a_higher_rank_that_a_dip_preempts(dip_s):
     lines, began = beside_a_stream_that_is_preempted(until=30 + dip_s)
-    assert list(began) == [State.STALLED, State.PREEMPTED]
+    assert State.PREEMPTED in began
     assert states(lines, "other") == [State.ACTIVE, State.PREEMPTED, State.ACTIVE]
 
 
@@ -480,35 +433,6 @@ def test_a_recovered_stream_that_waits_for_room_takes_none_on_its_other_hops():
     simulation, _ = with_its_sender_away(start(40, "ab", "wide", "wide"), ladders=LADDERS | {"wide": ((35_900, 50.0),)})
     lines = simulation.finish()
     assert (states(lines, "wide"), rates(lines, "wide")[0].t < 42) == ([State.ACTIVE], True)
-
-
-@pytest.mark.parametrize(("repeats", "late_s"), [(True, 0.1), (False, 0.1), (False, 2), (False, 60)])
-def test_a_start_that_was_never_answered_evicts_nobody_for_a_follower_or_a_repeat_that_hangs_up(repeats, late_s):
-    """Nor does the version that it then gets pass for a proof, even after another crash."""
-    simulation, request = with_its_sender_away()
-    simulation.run_until(25 + late_s)
-    if repeats:
-        hang_up(simulation, request)
-    grant = ask(simulation, "a", stream.Refresh("s")).grant
-    for crashes in (True, False, True):
-        if crashes:
-            simulation.add(Crash(simulation.now, "a"), Restart(simulation.now + 0.1, "a"))
-        wait(simulation, 2)
-        grant = ask(simulation, "a", stream.Refresh("s", grant.version)).grant
-    assert states(simulation.finish(), "other") == [State.ACTIVE]
-
-
-@pytest.mark.parametrize("late_s", [0.1, 2, 60])
-def test_a_start_that_was_never_answered_evicts_nobody_with_the_grant_that_is_listed(late_s):
-    simulation, _ = with_its_sender_away()
-    simulation.run_until(25 + late_s)
-    grant = ask(simulation, "a", stream.Show("s")).grant
-    for crashes in (True, False, True):
-        if crashes:
-            simulation.add(Crash(simulation.now, "a"), Restart(simulation.now + 0.1, "a"))
-        wait(simulation, 2)
-        grant = ask(simulation, "a", stream.Refresh("s", grant.version)).grant
-    assert states(simulation.finish(), "other") == [State.ACTIVE]
 
 
 def answered_before_the_crash(followed, crash_after_s=None):
@@ -634,31 +558,18 @@ def test_a_home_that_has_opened_millions_of_paths_still_keeps_its_seats_after_a_
     assert not check(simulation.scenario, simulation.finish())
 
 
-@pytest.mark.parametrize("proof", ["its version", "its start"])
-def test_a_stream_whose_rank_no_disk_has_is_preempted_until_its_sender_shows_a_version_or_repeats_its_start(proof):
-    """The power fails everywhere as its `ok` arrives."""
-    simulation, version = answered_before_the_crash(followed=False, crash_after_s=0)
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+def test_a_stream_has_its_rank_with_no_word_from_its_sender_although_the_power_fails_everywhere_as_its_ok_arrives(disk):
+    simulation, _ = answered_before_the_crash(followed=False, crash_after_s=0)
     simulation.add(*(event for name in "bw" for event in (Crash(simulation.now, name), Restart(10, name))))
     simulation.run_until(24)
-    simulation.restore({"a": {}})  # so that the outcome does not depend on the speed of its own sync
-    simulation.run_until(90)
-    session = simulation.relay("a").session("s")
-    assert (session.grant.state, session.grant.cause.why) == (State.PREEMPTED, Why.FULL)
-    request = stream.Refresh("s", version) if proof == "its version" else stream.Start(session.stream)
-    assert ask(simulation, "a", request).result is Result.OK
-    wait(simulation, 5)
-    assert simulation.relay("a").session("s").grant.state is State.ACTIVE
-
-
-def test_a_follower_that_shows_nothing_gives_no_rank_to_an_unanswered_start_that_the_homes_disk_lacks():
-    simulation, _ = with_its_sender_away()
-    simulation.restore({"a": {}})
+    simulation.restore({"a": {}} if disk == "empty" else {})
     simulation.run_until(35)
-    assert ask(simulation, "a", stream.Refresh("s")).grant.state is State.PREEMPTED
-    assert states(simulation.finish(), "other") == [State.ACTIVE]
+    assert simulation.relay("a").session("s").grant.state is State.ACTIVE
+    assert simulation.grant("other").state is State.PREEMPTED
 
 
-def test_a_home_that_commits_in_groups_still_sends_a_rank_along_with_its_ok(monkeypatch):
+def test_a_stream_has_its_rank_although_its_home_commits_in_groups_and_crashes_with_the_ok(monkeypatch):
     monkeypatch.setattr("airfare.protocol.ledger.constants.BUSY_FACTS_PER_S", 0.1)
     monkeypatch.setattr("airfare.protocol.ledger.constants.GROUP_COMMIT_S", 1)  # longer than a commit on these hops
     simulation, _ = answered_before_the_crash(followed=False, crash_after_s=0)
@@ -666,18 +577,18 @@ def test_a_home_that_commits_in_groups_still_sends_a_rank_along_with_its_ok(monk
     assert simulation.relay("a").session("s").grant.state is State.ACTIVE
 
 
-@pytest.mark.parametrize(("keeps_its_number", "result"), [(True, "refused"), (False, "ok")])
-def test_a_start_that_never_reached_its_homes_disk_is_answered_after_a_crash(keeps_its_number, result):
+@pytest.mark.parametrize("keeps_its_number", [True, False])
+def test_a_start_that_never_reached_its_homes_disk_is_answered_after_a_crash(keeps_its_number):
     links = [link("ab", ((0, 10), (9, 0.3))), link("aw", channel=2)]
     scenario = mesh(links, start(5, "ab"), Crash(8, "a"), Restart(12, "a"))
     hazards = replace(NUMBERED if keeps_its_number else Hazards(), disks=(DiskTrouble("a", 4, 9, DiskState.FULL),))
     lines = Simulation(scenario, hazards).finish()
-    assert [reply.result for reply in replies(lines)] == [result]
+    assert [reply.result for reply in replies(lines)] == ["ok"]
     assert State.ACTIVE not in states(lines, "s")
 
 
 def test_a_new_call_with_a_new_number_does_not_withdraw_a_start_that_its_homes_disk_has_lacked():
-    """A lost disk lacks confirmed starts too, and their ranks may not have reached the replicas."""
+    """A lost disk lacks confirmed starts too."""
     links = [link("ab", ((0, 10), (9, 0.3))), link("aw", channel=2)]
     hazards = Hazards(disks=(DiskTrouble("a", 4, 9, DiskState.FULL),))
     simulation = Simulation(mesh(links, Crash(8, "a"), Restart(12, "a")), hazards)

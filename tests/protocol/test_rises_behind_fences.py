@@ -5,8 +5,10 @@ from msgspec.structs import replace
 
 from airfare.protocol.ports import FENCES_MOVE_S
 from airfare.protocol.relay import Relay
-from airfare_lab.scenario import Cap, Control
+from airfare_lab.audit import check
+from airfare_lab.scenario import Cap, Control, Crash, Restart
 from airfare_lab.simulator import Simulation
+from airfare_lab.simulator.hazards import Habits, Hazards
 from tests.protocol.meshes import kept_promises, link, mesh, rates, replies, start, wait
 
 STEP_SHARE, LINK_KBPS = 0.1, 100_000
@@ -57,3 +59,12 @@ def test_a_lone_small_start_does_not_wait_for_the_fences():
     _, lines = kept_promises(village(start(5, "ay", ladder="small")))
     assert replies(lines)[0].t < 5.5
     assert next(rate.t for rate in rates(lines, "s") if rate.kbps == 3000) < 5.9
+
+
+def test_a_start_that_waits_for_fences_is_not_refused_after_a_lost_disk_once_another_has_been_refused_for_its_sake():
+    links = link("ax", channel=2), link("bx", channel=3), link("xy", ((0, 0.8), (9, 0.3)))
+    events = start(5, "ay"), start(5.05, "by", "other"), Crash(5.95, "a"), Restart(12, "a", "empty")
+    scenario = mesh(links, *events, control=Control(5, 1), duration_s=25)
+    lines = Simulation(scenario, Hazards(habits=Habits(like_the_library=True))).finish()
+    assert [(reply.result, reply.t > 12) for reply in replies(lines)] == [("refused", False), ("ok", True)]
+    assert not check(scenario, lines)

@@ -108,7 +108,7 @@ class Judge(Machines):
         pairs = (earlier.cap[1], row.revised_stream), (row.cap[1], earlier.revised_stream)
         has_a_conflict = any(0 < cap < stream.ladder[0][0] for cap, stream in pairs)
         is_confirmed = earlier.cap > row.cap and earlier.cap[1] in self.done_caps
-        return has_a_conflict and earlier.changed < row.changed and not (is_confirmed and self.is_exact)
+        return has_a_conflict and earlier.changed <= row.changed and not (is_confirmed and self.is_exact)
 
     def request(self, kind: str, name: str) -> Request:
         value = self.draw() if kind in ("start", "cap") else 0

@@ -72,10 +72,14 @@ def test_a_long_pause_just_after_a_restart_abandons_no_stream():
     assert simulation.grant("s").state is State.ACTIVE
 
 
-def test_a_power_cut_during_a_change_of_replicas_does_not_hold_up_a_new_name():
-    power_cut = *crash(10, "hx"), *restart(11, "hd")
-    simulation = play(star("xd", Crash(0, "d"), start(1, "hx"), *power_cut, start(12, "hd", "new"), duration_s=100))
-    assert "new" in served(simulation, 11 + SERVES_WITHIN_S)
+@pytest.mark.parametrize("is_known", [True, False])
+def test_a_power_cut_holds_up_a_new_name_only_if_the_one_neighbour_that_is_back_has_never_been_seen(is_known):
+    """An old image of the home's disk would not look for the stream there."""
+    power_cut = *crash(10, "hx"), *restart(11, "hd"), Restart(12 + SERVES_WITHIN_S, "x")
+    events = Crash(5 * is_known, "d"), start(1, "hx"), *power_cut, start(12, "hd", "new")
+    simulation = play(star("xd", *events, duration_s=100))
+    assert ("new" in served(simulation, 11 + SERVES_WITHIN_S)) is is_known
+    assert served(simulation, 22 + SERVES_WITHIN_S).keys() == {"s", "new"}
 
 
 @pytest.mark.slow
