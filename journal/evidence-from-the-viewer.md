@@ -12,6 +12,7 @@
 | W35, `active` at each try | The relay that lost the packets marks the route, and the grant is `stalled` with a rate until one passes. | A forged probe shows nothing, since a firewall may choose by any field. A new field for the rate would be ignored by every sender, whereas the sender's rules already go by `kbps`. |
 | W35, a last relay that only observes | It counts, as the packaged service has the right to. | Refusing its streams would empty a first evening, on which every relay observes. |
 | W44 and W45, a viewer that answers no ping | The home counts the stream's own acknowledgements or reports. When they end while it sends, it is `stalled`, and keeps its rate. | At the last relay, a change of the way back looks the same. Counting any packet from the viewer would stall a household that has only stopped browsing. |
+| W45, a TCP viewer whose route returns | Data that flows and is answered ends a router's earlier word about it. | Tries of every such stream would use up the routers' errors, where the sender is the gateway itself. |
 | W30, a public address that was never routed | A gateway refuses streams to the internet until `mesh_prefixes` is set. | Refusing only where public routes have been seen misses a mesh whose one public household is off. |
 | W39, a tunnel that names no client | Every layered start must give `source` or `from`. | |
 
@@ -19,14 +20,27 @@ The last two break programs that followed the earlier documents. Each gets a ref
 
 A sender that ignores `kbps` unless it is `active` sends nothing in a try. So a stream that has been idle for 30 s becomes `active` again. None of its packets is being lost then.
 
-MEASURED
+## Measured
+
+With `tests/radio/linux/arrival/test_watch.py -rP`, on three shared cores. The ranges are of two or three runs.
+
+| case | stalled after, s | before |
+| --- | --- | --- |
+| a firewall at a last relay that observes | 1.6 to 1.7, and `active` at no try | never |
+| a silent drop before a viewer that sends reports and answers no ping | 11.1 (one run) | never |
+| the last of eight TCP viewers that answer no ping, and lose their routes together | 9.3 to 10.1 | about 5 for each, by the earlier rule |
+| a firewall that rejects pings, with either code | never | at once, for good |
+
+One of those eight resumed 3.1 s after its own route returned, while the others stayed cut off (one run). A home reads one more counter for a TCP stream, and two for UDP. Their cost was not measured.
+
+**A wrong guess:** the home first judged at the retransmission that made the silence long enough. It then raced the relay that had lost the packets, and named the wrong one. It now waits 2 s for that packet's answer.
 
 ## What no design avoids
 
 The requirement is that "a viewer that ignores pings must still be served by default". So such a start may neither be refused nor wait for an answer.
 Once it is admitted, the first promise gives it its base layer while its packets arrive, and the fifth calls it stalled when it is cut off.
 
-Call a viewer *mute* if it has never answered a ping, and its home sees no answers to its stream. Either it sends none, or they may take another way back, because its sender is beyond a router. The evidence that is left is this:
+Call a viewer *mute* if it has never answered a ping, and its home sees no answers to its stream. Either it sends none, or they may take another way back, because its sender is beyond a router. A viewer whose reports go on while only the way to it is broken is as good as mute, since relays read only addresses, ports and sizes. The evidence that is left is this:
 
 | evidence | used | why it does not decide |
 | --- | --- | --- |
@@ -49,4 +63,4 @@ Both are called `stalled`, since those signs nearly always mean a break. The sec
 The packets are identical, and the stream must stall only in the first. If the last relay has no right to count, it sees nothing in either history, just as nobody sees the viewer's own firewall. A viewer that answers the stream is covered in both cases, by the rule above.
 
 Here a refusal is ruled out less firmly. It would have to refuse every start that names no port, which includes the first example of the API's documents, and every `match` with no single sender. Those streams ask only for airtime, and their grants say truly that it is reserved.
-No user would gain a stream that arrives, and all of them would lose their reservations.
+A start that names its sender but no port could be counted by its addresses, and is not. No user would gain a stream that arrives, and all of them would lose their reservations.

@@ -32,6 +32,13 @@ def test_a_follower_stalls_itself_once_under_its_last_version():
     assert follower.lose() is None
 
 
+def test_the_rate_of_a_stalled_streams_try_ends_with_its_home_too():
+    follower = following()
+    assert follower.apply(Grant("s", (1, 2), State.STALLED, 500)).kbps == 500
+    assert follower.lose().kbps == 0
+    assert follower.apply(Grant("s", (1, 3), State.STALLED, 500)) is None
+
+
 def test_a_grant_that_waited_in_a_buffer_does_not_start_it_again():
     follower = following()
     follower.lose()

@@ -327,7 +327,7 @@ def test_a_stream_whose_viewer_sends_reports_and_answers_no_ping_stalls_while_it
     row.play(story)
 
 
-def test_tcp_streams_to_viewers_that_answer_no_ping_stall_together_when_their_routes_are_lost(roofs):
+def test_tcp_streams_to_viewers_that_answer_no_ping_stall_together_and_resume_when_their_own_routes_return(roofs):
     chain(roofs, "Abc")
     viewers = [household(roofs, "abc", number) for number in range(1, 9)]
     for mute in roofs["c"].namespace, *(viewer for viewer, _ in viewers):
@@ -346,5 +346,12 @@ def test_tcp_streams_to_viewers_that_answer_no_ping_stall_together_when_their_ro
             began = time.monotonic()
             await until(lambda: all(map(has_a_dead_end, senders)), "all to stall", 25)
             print(f"all stalled after {time.monotonic() - began:.1f} s")
+            await until(lambda: any(not each.grant.kbps for each in senders), "a router's error", PATIENCE_S)
+            mended = next(each for each in senders if not each.grant.kbps)
+            roofs.route("bc", mended.grant.stream)
+            began = time.monotonic()
+            await until(lambda: mended.grant.state is State.ACTIVE, "it to resume", PATIENCE_S)
+            print(f"one resumed after {time.monotonic() - began:.1f} s")
+            assert all(has_a_dead_end(each) for each in senders if each is not mended)
 
     roofs.play("a", story)

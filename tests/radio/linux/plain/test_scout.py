@@ -103,6 +103,13 @@ def test_a_viewer_that_has_answered_is_cut_off_when_a_router_drops_its_packets_i
     assert tail.cut_off_after(60, ANN) == {ANN}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing comes from it whether or not it is reached")
+def test_a_viewer_that_has_never_answered_is_cut_off_when_a_router_drops_its_packets_in_silence(tail):
+    assert not tail.cut_off_after(20, BOB)
+    tail.answering = {ROUTER}
+    assert tail.cut_off_after(60, BOB) == {BOB}
+
+
 def test_a_relay_that_is_late_in_sending_a_ping_does_not_count_that_as_its_round_trip(tail):
     tail.scout._pinger.send = lambda *arguments, **options: tail._ping(*arguments, **options) or 0.2
     viewer = tail.scout.destination(0, WAY, ENTRY, ANN)

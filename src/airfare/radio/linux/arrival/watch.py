@@ -34,6 +34,7 @@ log = logging.getLogger(__name__)
 READ_S, SLOWEST_READ_S = 0.5, 0.95  # between readings of the counters
 READ_S_PER_STREAM = 0.0003  # within those bounds, to save processor time
 COMPLAIN_S = 60.0
+FLOWING_PACKETS = 10  # in one reading. TCP sends so many only while they are acknowledged.
 CHECK_S = 5.0  # between checks of the table's elements
 
 
@@ -55,6 +56,11 @@ class _Watched:
         optional = filter(None, (self.offered, self.returned))
         return [self.key.at(Point.WATCHED), self.left, self.sent, *self.answers, *optional]
 
+    def is_flowing(self, reading: Reading) -> bool:
+        """Whether its TCP gets through a tail. What it had already queued shows that even while it is stalled."""
+        is_answered = self.key.protocol == "tcp" and self.returned and reading.packets(self.returned)
+        return bool(is_answered) and (reading.packets(self.left) or 0) >= FLOWING_PACKETS
+
     def take(self, now: float, reading: Reading, reported: int) -> bool:
         """Returns whether any of its packets has left."""
         left, entered = reading.packets(self.left), (self.offered and reading.packets(self.offered)) or 0
@@ -72,6 +78,7 @@ class Watch:
         self.mesh: Sequence[str] = ()  # the names of the mesh interfaces
         self.report: Callable[[RoutedHop, Mapping[bytes, int]], None] = lambda *_: None
         self.doubted_viewers: Callable[[float], tuple[Container[Address], Container[Address]]] = lambda _: ((), ())
+        self.on_reached: Callable[[Address], None] = lambda _: None  # takes a viewer in a tail that gets its packets
         self._routing, self._kernel, self._reports = routing, kernel, reports
         self._counters = Counters() if may_count else None
         self._exits = Exits(may_ask=may_count)
@@ -127,6 +134,8 @@ class Watch:
             if reading:
                 if each.take(now, reading, sent) and (way := self._exit_of.get(query)):
                     busy_exits.add(way)
+                if each.is_flowing(reading) and not self._routing.hop_of(query):
+                    self.on_reached(each.key.to)
                 sent = reading.packets(each.sent) or 0
             if each.returned:
                 each.replies.note(

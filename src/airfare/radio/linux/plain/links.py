@@ -167,6 +167,12 @@ class PlainLinks:
         silent = {each.address for each in self._scout.destinations.values() if each.is_in_doubt(now)}
         return silent, self._scout.absent(now)
 
+    def note_reached(self, viewer: Address) -> None:
+        """Its stream's packets have been acknowledged, so it need not wait for its turn among the routers' errors."""
+        for each in self._scout.destinations.values():
+            if each.address == viewer:
+                each.trials_left = 0
+
     def inlets(self) -> list[Inlet]:
         """Plain routers pass on whatever their households have marked, so none of these is trusted."""
         return [Inlet(name, each.settings.name, b"", is_trusted=False) for name, each in self._exits.items()]
