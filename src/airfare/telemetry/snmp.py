@@ -1,0 +1,121 @@
+"""Ubiquiti's radios, by SNMP version 1, which all of them have.
+
+The objects are those of UBNT-AirMAX-MIB, UBNT-AirFIBER-MIB and UBNT-AFLTU-MIB. A walk takes a round trip for each
+value, so it only finds the stations now and then. Each poll asks for their values in a few requests.
+"""
+
+import asyncio
+import math
+import time
+from collections.abc import Iterator, Mapping
+from typing import Any, NamedTuple
+
+from airfare.telemetry.readings import MOST_STATIONS, Peer, Reading, Unreadable, address_in, positive, read_credentials
+from airfare.telemetry.settings import Make, PolledRadio
+
+PORT = 161
+ANSWER_S = 2.0
+WALK_EVERY_S = 60.0
+VALUES_AT_ONCE = 12  # The answer then fits the 484 bytes that every agent must be able to send.
+UBIQUITI = "1.3.6.1.4.1.41112.1"
+
+
+class Model(NamedTuple):
+    """Columns of a family's tables, below `UBIQUITI`. The first three have a row for each peer."""
+
+    down: str
+    up: str
+    address: str
+    pulse: str
+    mhz: str
+    airtime: str | None = None  # in thousandths
+    unit_kbps: float = 1
+    knows_direction: bool = True
+
+
+MODELS = {
+    # This MIB calls a transmit capacity the uplink's, at either end. So the larger figure is taken for both directions.
+    Make.AIRMAX: [Model("4.7.1.17", "4.7.1.18", "4.7.1.10", "4.7.1.15", "4.1.1.4", "4.6.1.7", knows_direction=False)],
+    Make.AIRFIBER: [
+        Model("10.1.4.1.3", "10.1.4.1.4", "10.1.4.1.25", "10.1.5.2", "10.1.2.2"),
+        Model("3.2.1.6", "3.2.1.5", "3.2.1.46", "3.2.1.38", "3.1.1.5", unit_kbps=0.001),
+    ],
+}
+
+
+class SnmpSource:
+    def __init__(self, radio: PolledRadio) -> None:
+        self._radio, self._model = radio, MODELS[radio.kind][0]
+        self._session: Any = None
+        self._oids: list[str] = []
+        self._walked_at = -math.inf
+
+    async def read(self) -> Reading:
+        try:
+            from gufo.snmp import SnmpError
+        except ImportError:
+            raise Unreadable("SNMP needs the extra `radios`. In a clone: pip install '.[radios]'") from None
+        try:
+            return self._reading(await self._values())
+        except TimeoutError:
+            self._walked_at = -math.inf
+            raise Unreadable("it does not answer SNMP. Check its address and its community") from None
+        except (SnmpError, ValueError, RuntimeError):
+            self._walked_at = -math.inf
+            raise Unreadable("its answer to SNMP cannot be understood") from None
+
+    async def aclose(self) -> None:
+        self._session = None
+
+    async def _values(self) -> dict[str, object]:
+        """In version 1, a request gets no value at all if one of its stations has left."""
+        if time.monotonic() < self._walked_at + WALK_EVERY_S:
+            values: dict[str, object] = {}
+            for first in range(0, len(self._oids), VALUES_AT_ONCE):
+                values |= await self._session.get_many(self._oids[first : first + VALUES_AT_ONCE])
+            if len(values) == len(self._oids):
+                return values
+        await self._connect()
+        for model in MODELS[self._radio.kind]:
+            if values := await self._walk(model.down):
+                for column in filter(None, (model.up, model.address, model.pulse, model.mhz, model.airtime)):
+                    values |= await self._walk(column)
+                self._model, self._oids, self._walked_at = model, list(values), time.monotonic()
+                return values
+        self._walked_at = -math.inf
+        raise Unreadable(f"it gives no capacity: it has no station, or is not of the kind {self._radio.kind}")
+
+    async def _connect(self) -> None:
+        from gufo.snmp import SnmpSession, SnmpVersion
+
+        community = await asyncio.to_thread(read_credentials, self._radio.credentials_file)
+        place = self._radio.place
+        [(*_, (host, port, *_)), *_] = await asyncio.get_running_loop().getaddrinfo(place.hostname, place.port or PORT)
+        self._session = SnmpSession(str(host), int(port), community, version=SnmpVersion.v1, timeout=ANSWER_S)
+
+    async def _walk(self, column: str) -> dict[str, object]:
+        values = {}
+        async for oid, value in self._session.getnext(f"{UBIQUITI}.{column}"):
+            if oid in values or len(values) == MOST_STATIONS:
+                break
+            values[oid] = value
+        return values
+
+    def _reading(self, values: Mapping[str, object]) -> Reading:
+        def rows(column: str | None) -> dict[str, object]:
+            prefix = f"{UBIQUITI}.{column}."
+            return {oid.removeprefix(prefix): value for oid, value in values.items() if oid.startswith(prefix)}
+
+        def peers() -> Iterator[Peer]:
+            ups, addresses = rows(model.up), rows(model.address)
+            for row, down in rows(model.down).items():
+                both = [positive(each, model.unit_kbps) for each in (down, ups.get(row))]
+                if not model.knows_direction:
+                    both = [max(filter(None, both), default=None)] * 2
+                address = addresses.get(row)
+                yield Peer(address_in(address.decode("latin-1") if isinstance(address, bytes) else address), *both)
+
+        model = self._model
+        airtime, mhz = (next(iter(rows(column).values()), None) for column in (model.airtime, model.mhz))
+        mhz = mhz if isinstance(mhz, int) and mhz > 0 else None
+        return Reading(tuple(peers()), positive(airtime, 0.001), mhz, tuple(rows(model.pulse).values()))
