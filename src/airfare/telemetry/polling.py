@@ -75,7 +75,7 @@ class Poller:
         if trouble and trouble != self.troubles.get(radio):
             log.warning("the radio of %s cannot be read, so its capacity is only learned: %s", radio.link, trouble)
             self.troubles[radio] = trouble
-        elif not trouble and self.troubles.pop(radio, None):
+        elif not trouble and self.troubles.pop(radio, ""):
             log.info("the radio of %s can be read again", radio.link)
 
 

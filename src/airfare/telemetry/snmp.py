@@ -86,7 +86,8 @@ class SnmpSource:
         raise Unreadable(f"it gives no capacity: it has no station, or is not of the kind {self._radio.kind}")
 
     async def _connect(self) -> None:
-        from gufo.snmp import SnmpSession, SnmpVersion
+        from gufo.snmp import SnmpVersion
+        from gufo.snmp.aio import SnmpSession
 
         community = await asyncio.to_thread(read_credentials, self._radio.credentials_file)
         place = self._radio.place
@@ -94,7 +95,7 @@ class SnmpSource:
         self._session = SnmpSession(str(host), int(port), community, version=SnmpVersion.v1, timeout=ANSWER_S)
 
     async def _walk(self, column: str) -> dict[str, object]:
-        values = {}
+        values: dict[str, object] = {}
         async for oid, value in self._session.getnext(f"{UBIQUITI}.{column}"):
             if oid in values or len(values) == MOST_STATIONS:
                 break

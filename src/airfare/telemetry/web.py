@@ -89,9 +89,12 @@ class OpenWrtSource(_WebSource):
         try:
             if self._session == NO_SESSION:
                 user, password = await self._login()
-                self._session = (await self._call("session", "login", username=user, password=password)).ubus_rpc_session
+                self._session = (
+                    await self._call("session", "login", username=user, password=password)
+                ).ubus_rpc_session
             info, stations, surveys = [
-                await self._call("iwinfo", each, device=self._radio.interface) for each in ("info", "assoclist", "survey")
+                await self._call("iwinfo", each, device=self._radio.interface)
+                for each in ("info", "assoclist", "survey")
             ]
             peers = msgspec.convert(stations.results[:MOST_STATIONS], list[_Station])
             in_use = (each for each in msgspec.convert(surveys.results, list[_Survey]) if each.mhz == info.frequency)
