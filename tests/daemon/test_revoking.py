@@ -13,7 +13,7 @@ from airfare.daemon.followers import Followers
 
 def test_a_follower_is_cut_off_by_a_reload_only_if_that_revokes_its_token():
     async def story():
-        async with TestClient(TestServer(api_app(shell, settings))) as client:
+        async with TestClient(TestServer(api_app(shell, settings, None))) as client:
             websocket = await client.ws_connect("/v1/grants", headers={"Authorization": "Bearer old"})
             for token in "old", "new":
                 settings.tokens = Tokens(token)

@@ -8,15 +8,15 @@ import typer
 from typer.core import TyperGroup
 
 from airfare import __version__
-from airfare.cli import doctor, gate, history, links, relay, setup, stream
+from airfare.cli import bookings, doctor, gate, history, links, radios, relay, setup, stream
 from airfare.errors import UserError
 
 OPTIONAL_PACKAGES = ("airfare_video", "airfare_map", "airfare_lab")
 """Each of these packages has its commands in `cli.app`. A relay needs none of them."""
 
 PANELS = {
-    "Set up a mesh": ("plan", "keygen", "setup", "check"),
-    "Look after it": ("links", "why", "worst", "doctor", "map", "stream"),
+    "Set up a mesh": ("plan", "keygen", "setup", "check", "radios"),
+    "Look after it": ("links", "why", "worst", "doctor", "map", "booking", "stream"),
     "Run its services": ("relay", "gate", "origin", "ladder"),
     "For developers": ("lab",),
 }
@@ -36,9 +36,11 @@ app = typer.Typer(cls=_OperatorFirst, no_args_is_help=True, add_completion=False
 app.command()(relay.relay)
 app.command()(gate.gate)
 app.add_typer(stream.app, name="stream")
+app.add_typer(bookings.app, name="booking")
 app.command()(stream.why)
 app.command()(history.worst)
 app.command()(links.links)
+app.command()(radios.radios)
 app.add_typer(setup.app)
 app.add_typer(doctor.app)
 for package in filter(find_spec, OPTIONAL_PACKAGES):

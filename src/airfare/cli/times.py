@@ -5,20 +5,21 @@ import re
 from datetime import datetime, time, timedelta
 
 EXAMPLES = '"21:00", "yesterday 21:00", "friday 20:30" or "2027-01-09 21:00"'
-DAYS_BACK = {"today": 0, "yesterday": 1}
+COMING_EXAMPLES = '"19:00", "tomorrow 19:00", "friday 19:30" or "2027-01-15 19:00"'
+DAYS_BACK = {"tomorrow": -1, "today": 0, "yesterday": 1}
 
 
-def parse_time(text: str, now: datetime) -> datetime:
-    """A time of day, with a weekday or none, means the last one that has passed. Raises ValueError."""
+def parse_time(text: str, now: datetime, *, is_coming: bool = False) -> datetime:
+    """A time of day, with a weekday or none, means the last one that has passed, or the next. Raises ValueError."""
     if not (match := re.fullmatch(r"(?:([a-z]+) +)?(\d\d?):(\d\d)", text.strip().lower())):
         return datetime.fromisoformat(text.strip())
     day, today = match[1], datetime.combine(now, time(int(match[2]), int(match[3])))
     if day in DAYS_BACK:
         return today - timedelta(DAYS_BACK[day])
-    for earlier in (today - timedelta(days) for days in range(8)):
-        names = calendar.day_name[earlier.weekday()].lower(), calendar.day_abbr[earlier.weekday()].lower()
-        if earlier <= now and day in (None, *names):
-            return earlier
+    for each in (today + timedelta(days if is_coming else -days) for days in range(8)):
+        names = calendar.day_name[each.weekday()].lower(), calendar.day_abbr[each.weekday()].lower()
+        if (each > now) == is_coming and day in (None, *names):
+            return each
     raise ValueError(f"{day} is not a day")
 
 

@@ -34,6 +34,7 @@ from airfare.client.errors import (
 from airfare.client.feed import GrantFeed
 from airfare.client.follower import Follower
 from airfare.client.partings import PUT_OFF_S, Partings
+from airfare.model.bookings import Booking, Meeting
 from airfare.model.gate import GateAnswer, GateReport
 from airfare.model.history import BusiestHour, Series, Worst
 from airfare.model.households import HouseholdAnswer, ListedHousehold
@@ -228,6 +229,17 @@ class Client:
         """Of the last week."""
         return await self._ask("GET", "/v1/history/busiest", BusiestHour)
 
+    async def bookings(self) -> dict[str, Booking]:
+        return await self._ask("GET", "/v1/bookings", dict[str, Booking])
+
+    async def book(self, name: str, meeting: Meeting, *, one_disk: bool = False) -> dict[str, Booking]:
+        path = _named("bookings", name) + _query(one_disk="true" if one_disk else None)
+        return await self._try("PUT", path, dict[str, Booking], meeting)
+
+    async def cancel_booking(self, name: str) -> dict[str, Booking]:
+        """Like `book`, it is not retried, since a late attempt could undo a later change."""
+        return await self._try("DELETE", _named("bookings", name), dict[str, Booking], None)
+
     async def _sender_of(self, stream: Stream) -> dict[str, str]:
         """The parameter by which the home knows a layered stream's packets."""
         if stream.source or not stream.port:
@@ -375,7 +387,11 @@ def _abrupt_socket(address: aiohttp.AddrInfoType) -> socket.socket:
 
 
 def _stream_path(name: str) -> str:
-    return f"/v1/streams/{quote(check_name(name), safe='')}"
+    return _named("streams", name)
+
+
+def _named(kind: str, name: str) -> str:
+    return f"/v1/{kind}/{quote(check_name(name), safe='')}"
 
 
 def _query(**parameters: object) -> str:

@@ -31,6 +31,13 @@ LINK_FIGURES = {
     "load": "Load of the link's fullest group",
     "price": "Sum of the prices of the link's groups",
 }
+GATE_LINK_FIGURES = {
+    "rate_kbps": "What crosses one of the gate's links",
+    "capacity_kbps": "Its stated or learned capacity",
+    "delay_ms": "The delay in its own queue",
+    "price": "Its price, which is above 0 while it is congested",
+    "households": "Busy households behind it, by their weights",
+}
 TALLIES = {
     "sent_bytes": "Control payload sent; a send to all neighbours counts once",
     "received_bytes": "Control payload received",
@@ -141,12 +148,23 @@ def _families(shell: Shell, status: RelayStatus, sums: _Sums) -> Iterator[Metric
     yield from REGISTRY.collect()
 
 
-def _gate_metrics(gate: GateStatus | None) -> Iterator[Metric]:
+def _gate_metrics(gate: GateStatus | None) -> Iterator[Metric | Iterator[_Page]]:
     """They have no samples where no gate is meant to run."""
     report = gate.report if gate else GateReport()
     running, managed = (gate.running, report.managed) if gate else (None, None)
     yield GaugeMetricFamily("airfare_gate_up", "1 while the gate reports to its relay", running)
     yield GaugeMetricFamily("airfare_managed_households", "Busy households that the gate shapes", managed)
+    unread = len(report.unread_radios) if gate else None
+    yield GaugeMetricFamily("airfare_unread_radios", "Radios that the gate cannot read", unread)
+    links = {link.name: link for link in report.links}
+    loads = {(name, way): getattr(link, way) for name, link in links.items() for way in ("down", "up")}
+    for figure, meaning in GATE_LINK_FIGURES.items():
+        values: dict[_Labels, float] = {
+            labels: value for labels, load in loads.items() if (value := getattr(load, figure)) is not None
+        }
+        yield _large_gauge(f"gate_link_{figure}", meaning, ["link", "direction"], values)
+    losses: dict[_Labels, float] = {(name,): link.loss for name, link in links.items()}
+    yield _large_gauge("gate_link_loss", "Share of recent rounds of probes with no answer", ["link"], losses)
 
 
 def _settings_metrics(status: SettingsStatus) -> Iterator[Metric]:

@@ -36,6 +36,7 @@ PARAMETERS = {
     "since": "A Unix time. By default it is a day before `until`, or a week for the worst and the busiest",
     "until": "A Unix time, which is now by default",
     "count": "How many links and how many households to list, from 1 to 100. The default is 10",
+    "one_disk": "`true` agrees that the booking is saved on one disk only",
     "partial": "`true` lists the streams that the relay is sure of, even while it waits for a neighbour",
 }
 

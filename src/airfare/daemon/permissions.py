@@ -34,9 +34,11 @@ def _files_read(config_file: Path, config: Config) -> list[tuple[str, Path]]:
     files = [("config", config_file), ("key", config.key_file)]
     files += [("token", path) for path in (config.api.token_file, config.api.read_token_file) if path]
     files += [("config", config.households_file)] if config.households_file else []
+    for radio in config.gate.radios if config.gate else ():
+        files += [("radios", path) for path in (radio.credentials_file, radio.ca_file) if path]
     if isinstance(config.radio, LinuxSettings):
         files += [(each.name, each.capacity_file) for each in config.radio.interfaces if each.capacity_file]
-    return files
+    return list(dict.fromkeys(files))
 
 
 def _may(user: pwd.struct_passwd, path: Path, mode: int) -> bool:

@@ -14,6 +14,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from airfare.daemon.config import Config, ConfigError, Tokens, load_config, read_keys, read_tokens
+from airfare.daemon.files import replace_durably
 from airfare.gate.libreqos import NETWORK_FILE
 from airfare.gate.listing import MAX_BYTES, BadListing, Contents, parse_listing
 from airfare.model.households import Households, ListedHousehold
@@ -159,12 +160,7 @@ def _keep(copy: Path, data: bytes | None) -> None:
     if not data:
         copy.unlink(missing_ok=True)
     elif not copy.exists() or copy.read_bytes() != data:
-        copy.parent.mkdir(0o700, parents=True, exist_ok=True)
-        with (draft := copy.with_suffix(".new")).open("wb") as file:
-            file.write(data)
-            file.flush()
-            os.fsync(file.fileno())
-        draft.replace(copy)
+        replace_durably(copy, data)
 
 
 def _read(path: Path) -> bytes:
@@ -196,6 +192,9 @@ def _parse(config: Config, path: Path | None) -> tuple[Listing, dict[str, bytes]
         raise ConfigError(f"{path}, {error}") from error
     except ValueError as error:
         raise ConfigError(str(error)) from error
+    for radio in config.gate.radios if config.gate else ():
+        if radio.link not in tree.links:
+            contents = contents._replace(notes=(*contents.notes, f"No link is named {radio.link!r}, as a radio's is."))
     households = Households(contents.households, tree)
     everything = [*contents.households, *tree.links.values()]
     return Listing(households, _digest(everything) if everything else "", contents.notes), files

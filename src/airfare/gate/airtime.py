@@ -157,7 +157,7 @@ def fitting_minimums(links: Sequence[Link], busy: Iterable[Household], direction
     """The share of their minimums that each link's own households can have. Each link comes after its parent."""
     asked_kbps = dict.fromkeys(links, 0.0)
     for household in busy:
-        if kbps := household.listed.minimum(uploads=direction is Direction.UP):
+        if kbps := household.minimum_kbps(direction):
             asked_kbps[household.link] += min(kbps, HEADROOM * household.shares[direction].use_kbps)
     for link in reversed(links):
         if link.parent:

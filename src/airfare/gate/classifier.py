@@ -14,6 +14,7 @@ from ipaddress import IPv6Address, ip_network
 from typing import NamedTuple
 
 from airfare.gate.numbers import HOUSEHOLDS, LINKS, MAJOR, Direction, Part, household_class, streams_class
+from airfare.model.bookings import MAX_BOOKINGS, MAX_SOURCES
 from airfare.model.marks import DEMOTED_MARKS, MARKS
 from airfare.radio.linux import ebpf
 from airfare.radio.linux.datapath import htb
@@ -66,7 +67,7 @@ class LinkBytes(NamedTuple):
 
 
 _WORDS = 8  # in a household's or a link's record: three totals for each direction, and then a household's link
-_LINK = 6
+_LINK, _MEETING = 6, 7  # The last is the booked meeting that has sent it something, until that is read.
 
 
 class Classifier:
@@ -74,13 +75,14 @@ class Classifier:
 
     def __init__(self) -> None:
         self._prefixes = ebpf.PrefixTrie(MAX_PREFIXES)
+        self._sources = ebpf.PrefixTrie(MAX_BOOKINGS * MAX_SOURCES)
         self._households = ebpf.SharedArray(HOUSEHOLDS.stop, _WORDS)
         self._links = ebpf.SharedArray(LINKS.stop, _WORDS)
         self._strangers = ebpf.SharedArray(STRANGERS, 2)
         self._settings = ebpf.SharedArray(1, 2)
 
     def close(self) -> None:
-        for each in self._prefixes, self._households, self._links, self._strangers, self._settings:
+        for each in self._prefixes, self._sources, self._households, self._links, self._strangers, self._settings:
             each.close()
 
     def renew_lease(self, until: float) -> None:
@@ -100,6 +102,19 @@ class Classifier:
 
     def move(self, household: int, link: int) -> None:
         self._households.words[_WORDS * household + _LINK] = link
+
+    def book(self, prefix: str, meeting: int | None) -> None:
+        if meeting is not None:
+            self._sources.put(*_key(prefix), meeting)
+            return
+        with suppress(FileNotFoundError):
+            self._sources.remove(*_key(prefix))
+
+    def take_attendance(self, household: int) -> int:
+        """Returns the meeting that has sent it something since the last call, or 0."""
+        place = _WORDS * household + _MEETING
+        meeting, self._households.words[place] = self._households.words[place], 0
+        return meeting
 
     def household_words(self, household: int) -> list[int]:
         """The fields of `HouseholdBytes` for each direction. A plain list is quick to compare with the last."""
@@ -141,6 +156,7 @@ class Classifier:
                 else []
             ),
             *self._check_lease(),
+            *(self._note_meeting() if direction is Direction.DOWN else []),
             *_count_offer(direction),
             *([store(4, PACKET, _TC_INDEX, R2)] if queue_device else []),
             *([jump("match")] if comes_twice else []),
@@ -216,6 +232,28 @@ class Classifier:
             jump("match"),
             "stream crosses",
             add_atomically(R0, first + 16, R1),
+        ]
+
+    def _note_meeting(self) -> Program:
+        """It puts the packet's source in the key, in place of the household."""
+
+        def copy(offset: int, to: int) -> Program:
+            return [load(R1, 4, STACK, _HEADER + offset), store(4, STACK, _ADDRESS + to, R1)]
+
+        return [
+            load(R1, 4, PACKET, _LENGTH),
+            jump_if(R1, "<=", SMALL_BYTES, "meeting noted"),
+            load(R1, 4, PACKET, _PROTOCOL),
+            jump_if(R1, "==", socket.htons(0x86DD), "ipv6 source"),
+            *copy(12, 12),
+            jump("source read"),
+            "ipv6 source",
+            *(each for at in (0, 4, 8, 12) for each in copy(8 + at, at)),
+            "source read",
+            *look_up(self._sources.fd, _KEY, "meeting noted"),
+            load(R1, 4, R0, 0),
+            store(8, RECORD, 8 * _MEETING, R1),
+            "meeting noted",
         ]
 
     def _note_stranger(self) -> Program:

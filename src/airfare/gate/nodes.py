@@ -95,6 +95,11 @@ class Household:
     busy_at: float
     terms: list[Terms | None] = field(default_factory=lambda: [None, None])  # for which its classes were made
     station: "Station | None" = None
+    booked_kbps: float = 0  # while it attends a meeting
+
+    def minimum_kbps(self, direction: Direction) -> float:
+        is_up = direction is Direction.UP
+        return max(self.listed.minimum(uploads=is_up), 0 if is_up else self.booked_kbps)
 
 
 @dataclass(eq=False, slots=True)

@@ -113,6 +113,9 @@ class Tree:
                 capacity.tell(figures[direction] if figures else math.inf)
             self.write(node)
 
+    def links_named(self, name: str) -> Sequence[Link]:
+        return self._named.get(name, [])
+
     def station(self, household: Household) -> Station:
         if household.station is None:
             capacities = tuple(self._learner(jitter_s=each.jitter_s) for each in household.link.capacities)
@@ -194,7 +197,7 @@ class Tree:
     def _weigh(self, households: list[Household], direction: Direction) -> None:
         fitting = fitting_minimums(self.links, self.busy, direction)
         for household in households:
-            minimum_kbps = HEADERS * household.listed.minimum(uploads=direction is Direction.UP)
+            minimum_kbps = HEADERS * household.minimum_kbps(direction)
             weigh(household, direction, fitting[household.link] * minimum_kbps)
 
     def write_household(self, household: Household) -> None:

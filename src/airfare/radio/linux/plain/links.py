@@ -73,6 +73,7 @@ class PlainLinks:
         self.crossings: Sequence[Crossing] = ()  # The radio keeps these two up to date.
         self.uses: Mapping[str, LinkUse] = {}
         self.gated_kbps: Mapping[str, int | None] = {}  # A gate learns and shapes these links, so they need no fence.
+        self.rooms_kbps: Mapping[str, float] = {}  # that are booked
         self._gaps, self._pinger, self._interceptor = gaps, Pinger(), Interceptor()
         self._exits: dict[str, Interface] = {}  # of the links in the last survey
         self._measured: set[str] = set()  # those of them whose first hops had their figures, if they have any
@@ -160,7 +161,10 @@ class PlainLinks:
             if self._is_gated(name):
                 link = replace(link, limit_kbps=self.gated_kbps[self._stated.name_of(name)], brake_kbps=None)
             links[name] = replace(link, is_gap=name in far, is_tail=name not in far)
-        return self._stated.with_shared_limits(links, self.gated_kbps, self.uses)
+        return self._stated.with_shared_limits(links, self.gated_kbps, self.uses, self.rooms_kbps)
+
+    def bases_kbps(self) -> dict[str, float]:
+        return {self._stated.name_of(tail): use.base_kbps for tail, use in self.uses.items()}
 
     def doubted_viewers(self, now: float) -> tuple[set[Address], set[Address]]:
         """Those in tails that have stopped answering pings, and those that their routers cannot find."""

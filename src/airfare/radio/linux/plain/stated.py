@@ -41,14 +41,18 @@ class StatedTails:
         return replace(link, name=tail, prefixes=() if self._tree.is_around_another(link) else link.prefixes)
 
     def with_shared_limits(
-        self, links: Mapping[str, Link], found_kbps: Mapping[str, int | None], uses: Mapping[str, LinkUse]
+        self,
+        links: Mapping[str, Link],
+        found_kbps: Mapping[str, int | None],
+        uses: Mapping[str, LinkUse],
+        rooms_kbps: Mapping[str, float] = {},
     ) -> dict[str, Link]:
         """`found_kbps` is a gate's figure for each link that it shapes.
 
         A steward sees only the links on its own channel, and a gap to a relay has a channel to itself. So a limit that
         several channels are under is split: each gets what its base layers take, and an equal part of the rest.
         """
-        limits = {tail: dict(self._limits(tail, found_kbps)) for tail in links}
+        limits = {tail: dict(self._limits(tail, found_kbps, rooms_kbps)) for tail in links}
         # The share of each limit that each channel's base layers take.
         bases: defaultdict[int, defaultdict[int, float]] = defaultdict(lambda: defaultdict(float))
         for tail, own in limits.items():
@@ -67,17 +71,23 @@ class StatedTails:
 
         return {tail: limited(tail, link) if limits[tail] else link for tail, link in links.items()}
 
-    def _limits(self, tail: str, found_kbps: Mapping[str, int | None]) -> Iterator[tuple[int, float]]:
+    def _limits(
+        self, tail: str, found_kbps: Mapping[str, int | None], rooms_kbps: Mapping[str, float]
+    ) -> Iterator[tuple[int, float]]:
         """Each limit's number, and the rate at which this tail would fill it."""
         way = self.way(tail)
         rates = [found_kbps.get(each.name) or 1000 * (each.mbps or 0) for each in way]
         for link, kbps, beyond, beyond_kbps in zip(way, rates, (*way[1:], None), (*rates[1:], 0), strict=False):
+            cost, most_kbps = 1.0, kbps
             if kbps and beyond and beyond.station and beyond.mbps and link.mbps:
-                kbps = min(kbps, kbps * beyond.mbps / link.mbps, beyond_kbps)
-            if kbps and link.name in self._parents:
-                yield _number(f"link {link.name}"), kbps
-            if kbps and link.channel:
-                yield _number(f"channel {link.channel}"), kbps
+                cost = max(link.mbps / beyond.mbps, 1)
+                most_kbps = min(kbps / cost, beyond_kbps)
+            is_shared = {f"link {link.name}": link.name in self._parents, f"channel {link.channel}": bool(link.channel)}
+            for name in is_shared if kbps else ():
+                if link.mbps and name in rooms_kbps:
+                    yield _number(name), min(most_kbps, max(1000 * link.mbps - rooms_kbps[name], 1) / cost)
+                elif is_shared[name]:
+                    yield _number(name), most_kbps
 
 
 def _number(name: str) -> int:

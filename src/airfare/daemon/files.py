@@ -1,0 +1,19 @@
+"""Small files in the data directory, beside the store."""
+
+import os
+from pathlib import Path
+
+
+def replace_durably(path: Path, data: bytes) -> None:
+    """After a power cut the file is whole, and it is the new one if this has returned."""
+    path.parent.mkdir(0o700, parents=True, exist_ok=True)
+    with (draft := path.with_suffix(".new")).open("wb") as file:
+        file.write(data)
+        file.flush()
+        os.fsync(file.fileno())
+    draft.replace(path)
+    folder = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(folder)
+    finally:
+        os.close(folder)
