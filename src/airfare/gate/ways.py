@@ -18,8 +18,13 @@ UNDER_THE_PACE = 0.99  # The relay's own queue for the interface comes after the
 
 def address_in(prefix: str) -> Address:
     """The one that is routed and probed. It is usually the household's router."""
+    return addresses_in(prefix)[0]
+
+
+def addresses_in(prefix: str) -> list[Address]:
+    """That one, and then the next. On a LAN, the first may be this machine's own."""
     network = ip_network(prefix)
-    return network[1 if network.num_addresses > 2 else 0]
+    return [network[1], network[2]] if network.num_addresses > 2 else [network[0]]
 
 
 class Ways:
