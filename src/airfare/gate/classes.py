@@ -27,6 +27,8 @@ QUEUE_S, LEAST_QUEUE_PACKETS, MOST_QUEUE_PACKETS = 0.05, 48, 1536  # An offloade
 FLOWS = 64
 LINK_LEVELS = 6  # HTB has eight, and a household takes two.
 RATE_STEP, TURN_STEP, LIMIT_STEP = 1.2, 1.1, 1.005  # Rounding to these spares most classes a change at most steps.
+FRESH_SHARE = 0.25  # A household that has lately used less than this much of an equal share, as for a page,
+FRESH_TURNS = TURN_STEP**15  # has a turn that is about four times as long.
 
 
 class Terms(NamedTuple):
@@ -36,9 +38,9 @@ class Terms(NamedTuple):
     group: int
     ceiling_kbps: float
     weight: float
-    turn_share: float = 1  # of its bulk traffic
+    turn_share: float = FRESH_TURNS  # of its bulk traffic
     calls_kbps: float = LEAST_KBPS
-    queue_packets: int = LEAST_QUEUE_PACKETS
+    queue_packets: int = 2 * LEAST_QUEUE_PACKETS
 
 
 def wanted_classes(groups: Iterable[Group], shares: Iterable[Share]) -> dict[int, HtbClass]:
@@ -64,10 +66,13 @@ def terms_of(share: Share) -> Terms:
     equal_kbps = min(share.weight * group.equal_kbps, share.ceiling_kbps, UNLIMITED_KBPS)
     if share.is_download and group.film_kbps < math.inf:
         turn_share = max(group.download_kbps / group.film_kbps, share.least_weight / share.weight)
+    elif share.use_kbps < FRESH_SHARE * equal_kbps:
+        turn_share = FRESH_TURNS
     if share.calls_kbps >= BUSY_KBPS:  # They have a turn of their own, so the household's other turn is shorter.
         turn_share *= 1 - min(share.calls_kbps / max(equal_kbps, share.use_kbps), 1)
         calls_kbps = stepped(equal_kbps, RATE_STEP)
-    packets = stepped(max(share.use_kbps * 125 * QUEUE_S / FRAME_BYTES / LEAST_QUEUE_PACKETS, 0.5), 2)
+    least = 1 if turn_share > 1 else 0.5  # TCP's first windows need room.
+    packets = stepped(max(share.use_kbps * 125 * QUEUE_S / FRAME_BYTES / LEAST_QUEUE_PACKETS, least), 2)
     queue_packets = min(round(2 * packets * LEAST_QUEUE_PACKETS), MOST_QUEUE_PACKETS)
     return Terms(*idle[:4], stepped(max(turn_share, 0.01), TURN_STEP), calls_kbps, queue_packets)
 

@@ -13,7 +13,7 @@ from airfare.radio.linux.kernel import Address, Kernel
 from airfare.radio.linux.shaping.pace import PACE_HEADERS
 from airfare.radio.settings import InterfaceSettings, LinuxSettings
 
-UNDER_THE_PACE = 0.99  # The relay's own queue for the interface comes after the gate's, and must stay empty.
+UNDER_THE_PACE = 0.997  # The relay's own queue for the interface comes after the gate's, and must stay empty.
 
 
 def address_in(prefix: str) -> Address:
