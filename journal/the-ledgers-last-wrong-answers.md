@@ -74,6 +74,11 @@ With four of seven disks emptied and 30,000 rows, a cap is confirmed while they 
 
 After the home's own restart no row is known to be committed, so it still waits for the whole ledger if it has no quorum without that replica.
 
+## The rules for old formats
+
+They were to move to the store's door. Each copy is converted there, but releases before 2.0 left no trace of a forgotten stream, so only several copies together tell a stopped stream from one that a disk has missed.
+Deciding that on one disk would either bring stopped streams back or lose confirmed ones. Those rules are now in one subclass, `upgraded.py`, and no other rule of the ledger names an old format.
+
 ## Two lines for a reviewer
 
 ### Seats that no running relay knows of (W13)

@@ -7,7 +7,7 @@ from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
 
-FORMAT = 2  # covers the table and its values. It is stored twice, to tell a new format from a flipped bit.
+FORMAT = 3  # covers the table and its values. It is stored twice, to tell a new format from a flipped bit.
 CHECKPOINT_PAGES = 256  # keeps the write-ahead log to about 1 MB
 CACHE_PAGES = 32  # the table is read only at a start, and the relay keeps all of it in memory anyway
 ROWS_AT_ONCE = 32  # Each length of statement is compiled once, and kept.

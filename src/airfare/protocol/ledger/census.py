@@ -13,6 +13,8 @@ from msgspec import Meta
 
 from airfare.protocol.encoding import Serial, Value, encode
 
+IMPORTED = 0
+"""The panel, and the run, of all that releases before 2.0 saved."""
 FILTER_BITS = 53
 
 

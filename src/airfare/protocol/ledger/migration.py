@@ -14,9 +14,8 @@ from airfare.model.ladder import Kbps
 from airfare.model.stream import Count, Host, Name, Stream, Why
 from airfare.protocol.disk import Disk
 from airfare.protocol.encoding import Value
-from airfare.protocol.ledger.census import FILTER_BITS, Census, Entry, Term, Write, name_hash, unnamed
+from airfare.protocol.ledger.census import FILTER_BITS, IMPORTED, Census, Entry, Term, Write, name_hash, unnamed
 from airfare.protocol.ledger.facts import (
-    IMPORTED,
     MAX_UPTIME_S,
     STRANGER,
     Claim,
