@@ -95,8 +95,9 @@ def test_check_prints_the_fingerprints_that_the_relay_will_show_or_the_fault(set
     assert "line 2" in str(CliRunner().invoke(app, ["check", "--config", "relay.toml"]).exception)
 
 
-def test_help_lists_the_operators_commands_before_the_labs():
-    operators, _, labs = CliRunner().invoke(app, ["--help"]).output.partition("The lab")
+def test_help_lists_the_operators_commands_and_the_labs_keep_their_names():
+    operators, labs = (CliRunner().invoke(app, [*words, "--help"]).output for words in ([], ["lab"]))
+    assert "│ chaos " not in operators and CliRunner().invoke(app, ["chaos", "--help"]).exit_code == 0
     assert all(f"│ {name} " in operators for name in ("plan", "setup", "why", "doctor", "map", "relay"))
     assert all(f"│ {name} " in labs for name in ("chaos", "emulate", "bench"))
 
