@@ -4,7 +4,7 @@ import asyncio
 import math
 import socket
 import struct
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager, nullcontext
 from functools import partial
 from time import monotonic, time
@@ -39,6 +39,7 @@ from airfare.model.gate import GateAnswer, GateReport
 from airfare.model.history import BusiestHour, Series, Worst
 from airfare.model.households import HouseholdAnswer, ListedHousehold
 from airfare.model.ladder import Kbps, Ladder
+from airfare.model.quotes import Demand, Demands, Quote
 from airfare.model.status import Problem, RelayStatus, SessionStatus, SettingsStatus
 from airfare.model.stream import BUSY, Reply, Result, Stream, is_own_number
 from airfare.model.tree import StatedLink
@@ -254,6 +255,10 @@ class Client:
     async def report_gate(self, report: GateReport) -> GateAnswer:
         """For `airfare gate`. It is not retried, since the next report replaces it."""
         return await self._try("PUT", "/v1/gate", GateAnswer, report)
+
+    async def quote_paths(self, demands: Sequence[Demand]) -> list[Quote]:
+        """For `airfare gate`. It is not retried either."""
+        return await self._try("PUT", "/v1/gate/quotes", list[Quote], Demands(tuple(demands)))
 
     async def _open_websocket(self) -> aiohttp.ClientWebSocketResponse:
         timeout = aiohttp.ClientWSTimeout(ws_close=CLOSING_S)

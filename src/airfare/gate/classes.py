@@ -24,6 +24,7 @@ TURN_BYTES = 4 * FRAME_BYTES  # HTB sends at least a frame in a turn, so a downl
 BURST_S = 0.008
 CALL_BURST_S = 0.1  # for a key frame
 QUEUE_S, LEAST_QUEUE_PACKETS, MOST_QUEUE_PACKETS = 0.05, 48, 1536  # An offloaded packet can make 45 frames.
+LONGEST_QUEUE_S = 0.3  # under a ceiling from other relays' prices, which can be very low
 FLOWS = 64
 LINK_LEVELS = 6  # HTB has eight, and a household takes two.
 RATE_STEP, TURN_STEP, LIMIT_STEP = 1.2, 1.1, 1.005  # Rounding to these spares most classes a change at most steps.
@@ -41,6 +42,7 @@ class Terms(NamedTuple):
     turn_share: float = FRESH_TURNS  # of its bulk traffic
     calls_kbps: float = LEAST_KBPS
     queue_packets: int = 2 * LEAST_QUEUE_PACKETS
+    bulk_kbps: float = UNLIMITED_KBPS
 
 
 def wanted_classes(groups: Iterable[Group], shares: Iterable[Share]) -> dict[int, HtbClass]:
@@ -59,11 +61,12 @@ def group_classes(group: Group) -> dict[int, HtbClass]:
 def terms_of(share: Share) -> Terms:
     """Those of an idle household depend on nothing that changes."""
     group = share.group
-    idle = Terms(share.number, group.number, min(share.ceiling_kbps, share.held_to_kbps), share.weight)
+    ceiling_kbps = min(share.ceiling_kbps, share.held_to_kbps, share.quoted_kbps)
+    idle = Terms(share.number, group.number, ceiling_kbps, share.weight)
     if not share.is_busy:
         return idle
     turn_share, calls_kbps = 1.0, LEAST_KBPS
-    equal_kbps = min(share.weight * group.equal_kbps, share.ceiling_kbps, UNLIMITED_KBPS)
+    equal_kbps = min(share.weight * group.equal_kbps, ceiling_kbps, UNLIMITED_KBPS)
     if share.is_download and group.film_kbps < math.inf:
         turn_share = max(group.download_kbps / group.film_kbps, share.least_weight / share.weight)
     elif share.use_kbps < FRESH_SHARE * equal_kbps:
@@ -74,15 +77,18 @@ def terms_of(share: Share) -> Terms:
     least = 1 if turn_share > 1 else 0.5  # TCP's first windows need room.
     packets = stepped(max(share.use_kbps * 125 * QUEUE_S / FRAME_BYTES / LEAST_QUEUE_PACKETS, least), 2)
     queue_packets = min(round(2 * packets * LEAST_QUEUE_PACKETS), MOST_QUEUE_PACKETS)
-    return Terms(*idle[:4], stepped(max(turn_share, 0.01), TURN_STEP), calls_kbps, queue_packets)
+    bulk_kbps = min(share.quoted_download_kbps if share.is_download else share.quoted_kbps, UNLIMITED_KBPS)
+    return Terms(*idle[:4], stepped(max(turn_share, 0.01), TURN_STEP), calls_kbps, queue_packets, bulk_kbps)
 
 
 def household_classes(terms: Terms) -> dict[int, HtbClass]:
     whole, bulk, calls = (household_class(terms.number, part) for part in Part)
     turn_bytes, queue = terms.weight * TURN_BYTES, FairQueue(FLOWS, MOST_QUEUE_PACKETS, Fifo(terms.queue_packets))
+    slow_packets = stepped(terms.bulk_kbps * 125 * LONGEST_QUEUE_S / FRAME_BYTES, 2)
+    bulk_queue = FairQueue(FLOWS, MOST_QUEUE_PACKETS, Fifo(min(max(round(slow_packets), 4), terms.queue_packets)))
     return {
         whole: _class(link_class(terms.group), LEAST_KBPS, min(terms.ceiling_kbps, UNLIMITED_KBPS)),
-        bulk: _class(whole, LEAST_KBPS, UNLIMITED_KBPS, terms.turn_share * turn_bytes, queue),
+        bulk: _class(whole, LEAST_KBPS, terms.bulk_kbps, terms.turn_share * turn_bytes, bulk_queue),
         calls: _class(whole, terms.calls_kbps, UNLIMITED_KBPS, turn_bytes, queue, CALL_BURST_S),
     }
 

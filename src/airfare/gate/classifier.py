@@ -37,6 +37,7 @@ from airfare.radio.linux.shaping import classes as relays
 
 SMALL_BYTES = 128  # An acknowledgement or a probe is no longer than this, and a request for a page or a segment is.
 QUIC_PORT = 443
+SHORT_ANSWER_BYTES, REST_NS = 64_000, 300_000_000
 MAX_PREFIXES = 100_000
 STRANGER = 0  # the number of a household that has no classes yet
 STRANGERS = 256  # that can be noted between two readings. Any others are noted at a later packet
@@ -51,7 +52,11 @@ _EXPIRES_NS, _TRUSTS_MARKS = range(2)  # the words of the settings
 
 
 class HouseholdBytes(NamedTuple):
-    """Running totals. The first two count what is offered to a household's classes, and the third what it gets."""
+    """Running totals. The first two count what is offered to a household's classes, and the third what it gets.
+
+    On the way up, `bulk` leaves out a request that follows straight on from a long answer, as in a download in pieces.
+    A player rests between segments, or also fetches something short, such as a segment of sound or a playlist.
+    """
 
     bulk: int = 0
     calls: int = 0
@@ -66,8 +71,9 @@ class LinkBytes(NamedTuple):
     streams: int = 0
 
 
-_WORDS = 8  # in a household's or a link's record: three totals for each direction, and then a household's link
+_WORDS = 10  # in a household's or a link's record: three totals for each direction, and then these of a household
 _LINK, _MEETING = 6, 7  # The last is the booked meeting that has sent it something, until that is read.
+_SENT_AT_NS, _ASKED_AT_BYTES = 8, 9
 
 
 class Classifier:
@@ -155,8 +161,8 @@ class Classifier:
                 if comes_twice
                 else []
             ),
-            *self._check_lease(),
             *(self._note_meeting() if direction is Direction.DOWN else []),
+            *self._check_lease(),
             *_count_offer(direction),
             *([store(4, PACKET, _TC_INDEX, R2)] if queue_device else []),
             *([jump("match")] if comes_twice else []),
@@ -346,12 +352,13 @@ def _if_granted_here(label: str) -> Program:
 
 
 def _count_offer(direction: Direction) -> Program:
-    """It leaves the number of the packet's class in `R2`."""
+    """It expects the time in `R0`, and leaves the number of the packet's class in `R2`."""
     first = 8 * 3 * direction
     return [
         load(R1, 4, PACKET, _LENGTH),
         jump_if(CLASS, "==", Part.WHOLE.value, "stream offered"),
         jump_if(CLASS, "==", Part.CALLS.value, "call offered"),
+        *([store(8, RECORD, 8 * _SENT_AT_NS, R0)] if direction is Direction.DOWN else _if_more_of_the_same()),
         add_atomically(RECORD, first, R1),
         jump("household offered"),
         "call offered",
@@ -367,6 +374,20 @@ def _count_offer(direction: Direction) -> Program:
         compute(R2, "*", streams_class(1) - streams_class(0)),
         compute(R2, "+", streams_class(0)),
         "offered",
+    ]
+
+
+def _if_more_of_the_same() -> Program:
+    return [
+        load(R2, 8, RECORD, 0),
+        load(R3, 8, RECORD, 8 * _ASKED_AT_BYTES),
+        store(8, RECORD, 8 * _ASKED_AT_BYTES, R2),
+        compute(R2, "-", R3),
+        jump_if(R2, "<", SHORT_ANSWER_BYTES, "pause"),
+        load(R2, 8, RECORD, 8 * _SENT_AT_NS),
+        compute(R2, "+", REST_NS),
+        jump_if(R0, "<", R2, "household offered"),
+        "pause",
     ]
 
 

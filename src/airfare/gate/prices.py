@@ -27,7 +27,7 @@ class Load:
 
 class Curves:
     def __init__(self, curve: Ladder, film_weight: float, download_weight: float) -> None:
-        self._download_weight = download_weight
+        self._download_weight, self.favours_films = download_weight, download_weight < film_weight
         rates, prices = [], list[float]()
         for (low_kbps, low), (high_kbps, high) in pairwise(curve):
             price = film_weight * math.log(high / low) / (high_kbps - low_kbps)
@@ -39,6 +39,21 @@ class Curves:
 
     def download_kbps(self, price: float) -> float:
         return self._download_weight / price if price else math.inf
+
+    def download_price(self, kbps: float) -> float:
+        """The price at which a download gets this rate."""
+        return self._download_weight / kbps
+
+    def film_price(self, kbps: float) -> float:
+        log_rate, known, rates = math.log(kbps), self._log_cheapness, self._log_rates
+        if (place := bisect(rates, log_rate)) == 0:
+            cheapness = known[0] + log_rate - rates[0]
+        elif place == len(rates):
+            cheapness = known[-1] + 2 * (log_rate - rates[-1])
+        else:
+            part = (log_rate - rates[place - 1]) / (rates[place] - rates[place - 1])
+            cheapness = known[place - 1] + part * (known[place] - known[place - 1])
+        return max(math.exp(-cheapness), self.download_price(kbps))
 
     def film_kbps(self, price: float) -> float:
         """A household that may be watching never gets less than a download would."""

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 
 from airfare.gate.capacity import Capacity
 from airfare.gate.prices import Curves, Load
+from airfare.model.quotes import PathPrice
 
 FEEDBACK_S = 1.5  # until a new price shows in the measured load
 USE_S = 2.0  # over which a household's use is averaged
@@ -90,6 +91,9 @@ class Share:
     held_to_kbps: float = math.inf  # if its weight calls for less than the shortest turn
     use_kbps: float = 0
     calls_kbps: float = 0  # that it offers
+    quoted: PathPrice = field(default_factory=PathPrice)  # by the relays on its path
+    quoted_kbps: float = math.inf  # the ceiling that follows from that
+    quoted_download_kbps: float = math.inf  # and the one for a download
     _steady_s: float = 0
     _requests: float = 0  # that have ended a spell of drawing, with less weight for older ones
     _proven_kbps: float = 0  # the most that it has taken since it last rested or asked for something
@@ -101,22 +105,27 @@ class Share:
     @property
     def is_download(self) -> bool:
         is_long = self._steady_s >= (PLAYERS_STEADY_S if self._requests >= 2 else STEADY_S)
-        return is_long and self._proven_kbps > self.weight * self.group.equal_kbps
+        return is_long and self._proven_kbps > self.weight * min(self.group.equal_kbps, self.quoted.equal_kbps)
 
     @property
     def kbps(self) -> float:
         """What it may have at its path's price."""
         group = self.group
-        return min(self.weight * (group.download_kbps if self.is_download else group.film_kbps), self.ceiling_kbps)
+        return min(self.weight * (group.download_kbps if self.is_download else group.film_kbps), self.most_kbps)
+
+    @property
+    def most_kbps(self) -> float:
+        """By its plan, and by the prices of other relays."""
+        return min(self.ceiling_kbps, self.quoted_download_kbps if self.is_download else self.quoted_kbps)
 
     def note(self, seconds: float, kbps: float, calls_kbps: float, *, is_steady: bool) -> None:
-        """A household is steady while it draws without a rest, and asks for nothing new as a player would."""
+        """A household is steady while it asks for nothing as a player would. A stall of its connection is no rest."""
         fresh = min(seconds / USE_S, 1)
         self.use_kbps += fresh * (kbps - self.use_kbps)
         self.calls_kbps += min(2 * fresh, 1) * (calls_kbps - self.calls_kbps)
         if not is_steady:
             self._requests = self._requests * math.exp(-(self._steady_s + seconds) / ASKING_S) + (self._steady_s > 0)
-        self._steady_s = self._steady_s + seconds if is_steady else 0
+        self._steady_s = self._steady_s + seconds * (kbps >= calls_kbps + BUSY_KBPS) if is_steady else 0
         self._proven_kbps = max(self._proven_kbps, self.use_kbps) if self._steady_s > 2 * USE_S else 0
 
 
@@ -135,7 +144,7 @@ def measure(groups: list[Group], busy: Iterable[Share]) -> None:
     for share in busy:
         load, kbps, wanted_kbps = share.group.load, share.kbps, share.use_kbps * (HEADROOM if share.is_download else 1)
         load.kbps += min(kbps, wanted_kbps)
-        if kbps <= wanted_kbps and kbps < share.ceiling_kbps:
+        if kbps <= wanted_kbps and kbps < share.most_kbps:
             load.held_kbps += kbps
             load.paid += kbps * share.group.path_price
         share.group.weights += share.weight

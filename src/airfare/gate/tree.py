@@ -187,7 +187,7 @@ class Tree:
         kbps = [(count - before) / 125 / seconds for count, before in zip(words, household.words, strict=True)]
         (down_bulk, down_calls, down), (up_bulk, up_calls, up) = kbps[:_TOTALS], kbps[_TOTALS:]
         # If its acknowledgements take another way, so do its requests, and it may be a player.
-        household.shares[0].note(seconds, down, down_calls, is_steady=bool(down_bulk and up_calls and not up_bulk))
+        household.shares[0].note(seconds, down, down_calls, is_steady=bool(up_calls or not down_bulk) and not up_bulk)
         household.shares[1].note(seconds, up, up_calls, is_steady=False)
         household.words = words
         if down_bulk or up_bulk or household in self.busy:

@@ -25,6 +25,7 @@ class FrameKind(IntEnum):
     HEARSAY = 5
     GREETING = 6  # a beacon that crosses plain routers
     REPORT = 7  # of the streams' packets that its sender has sent to its receiver
+    PRICES = 8  # of airtime, for households
 
 
 class Frame(Struct, frozen=True):

@@ -92,14 +92,12 @@ class Mesh:
         )
 
     async def start_airfare(self) -> None:
-        """The gateways run gates, and so do the households' own rooftops, whose gates have nothing to shape."""
-        inhabited, paths = {household.plan.at for household in self.households}, self.paths()
-        for name, rooftop in self.rooftops.items():
-            uploads = "" if rooftop in self.gateways else f'uploads_to = "{self.rooftops[paths[name][0]].v4}"'
-            rooftop.configure(f"{GATE_TOML}\n{uploads}")
+        for gateway in self.gateways:
+            gateway.configure(GATE_TOML)
+        for rooftop in self.rooftops.values():
             rooftop.start_relay()
-            if rooftop in self.gateways or name in inhabited:
-                rooftop.start_gate()
+        for gateway in self.gateways:
+            gateway.start_gate()
         for rooftop in self.rooftops.values():
             with rooftop.namespace.entered():
                 async with Client(API, patience_s=60) as client:

@@ -149,12 +149,12 @@ class Marks:
         self._in.setsockopt(level, socket.IPV6_RECVTCLASS if v6 else socket.IP_RECVTOS, 1)
         self._in.bind(self._to)
 
-    async def arriving(self, dscp, count=1):
+    async def arriving(self, dscp, count=1, size=1200):
         """One at a time, so that no queue overflows. A packet that is lost has no entry."""
         self._out.setsockopt(*self._mark, dscp << 2)
         marks = []
         for _ in range(count):
-            self._out.sendto(bytes(1200), self._to)
+            self._out.sendto(bytes(size), self._to)
             for _ in range(500):
                 with contextlib.suppress(BlockingIOError):
                     marks.append(self._in.recvmsg(2048, 64)[1][0][2][0] >> 2)

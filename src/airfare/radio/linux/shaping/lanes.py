@@ -14,12 +14,13 @@ from functools import lru_cache
 
 from msgspec.structs import astuple
 
+from airfare.model.marks import VOICE_MARK
 from airfare.radio.linux.datapath.elements import Element
 from airfare.radio.linux.datapath.htb import MAJOR
-from airfare.radio.linux.datapath.ruleset import Chain, NamedSet, Ruleset
-from airfare.radio.linux.shaping.classes import FRESH_LANES, LANES, class_span
+from airfare.radio.linux.datapath.ruleset import MESH, Chain, NamedSet, Ruleset
+from airfare.radio.linux.shaping.classes import FRESH_LANES, LANES, SMALL, class_id, class_span
 from airfare.radio.linux.shaping.pace import LaneCounts
-from airfare.radio.linux.shaping.rules import HOOK_PRIORITY
+from airfare.radio.linux.shaping.rules import HOOK_PRIORITY, either_header
 from airfare.radio.linux.shaping.tickets import TICKETS, ticket_span
 from airfare.radio.linux.shaping.tiers import SLOWER_TIERS, tier_mask
 
@@ -30,6 +31,9 @@ REST_MS = 2000  # A household that has been silent for this long is fresh when i
 FRESH_MS = 1500  # and stays so for this long.
 MAX_ELEMENTS = 65_535
 
+CALL_BYTES, QUIC_PORT = 300, 443  # Small UDP is voice or DNS, unless it is QUIC's acknowledgements.
+VOICE_PER_S, ALL_VOICE_PER_S = 120, 1000  # packets, for a household and in all, since each takes a turn on the air
+CALLER_MS = 5000
 
 _KINDS = FRESH_LANES, LANES  # in the order of `LaneCounts`
 
@@ -48,6 +52,8 @@ def grown(counts: LaneCounts, held: Iterable[Element]) -> LaneCounts:
 def lane_rules(counts: LaneCounts) -> Ruleset:
     ticketed = [
         f"meta priority != {ticket_span(TICKETS)} accept",
+        f"iifname != {MESH} meta length <= {CALL_BYTES} meta l4proto udp jump call",
+        f"meta priority {class_id(SMALL)} accept",
         "meta priority != @drawing update @fresh { meta priority }",
         "update @drawing { meta priority }",
         "meta priority @fresh goto fresh",
@@ -55,12 +61,14 @@ def lane_rules(counts: LaneCounts) -> Ruleset:
     ]
     chains = {
         "ticketed": Chain(ticketed, f"postrouting priority {HOOK_PRIORITY + 4}"),
+        **_voice_chains(),
         **_dealing("fresh", FRESH_LANES[: counts.fresh]),
         **_dealing("steady", LANES[: counts.steady]),
     }
     drawing, fresh = (fleeting_set("type classid", timeout_ms) for timeout_ms in (REST_MS, FRESH_MS))
     by_hash = fleeting_set("typeof numgen inc mod 2", HOLD_MS)  # any 32-bit integer
-    return Ruleset(chains, {"drawing": drawing, "fresh": fresh, HELD: by_hash, "holders": by_hash})
+    sets = {"drawing": drawing, "fresh": fresh, HELD: by_hash, "holders": by_hash}
+    return Ruleset(chains, sets | {"callers": fleeting_set("type classid", CALLER_MS)})
 
 
 def tier_rules(tiers: Mapping[bytes, int]) -> Ruleset:
@@ -74,6 +82,18 @@ def tier_rules(tiers: Mapping[bytes, int]) -> Ruleset:
     chains["sorting"] = Chain([f"meta priority {lanes} ether daddr vmap @sorted"])
     sets = {"sorted": NamedSet("type ether_addr : verdict; counter;", verdicts)}
     return Ruleset(chains, sets)
+
+
+def _voice_chains() -> dict[str, Chain]:
+    """A call that enters the mesh here takes the radios' voice queue, which does not wait behind aggregates."""
+    allowance = f"limit rate {VOICE_PER_S}/second burst {VOICE_PER_S} packets"
+    too_many = f"limit rate over {ALL_VOICE_PER_S}/second burst {ALL_VOICE_PER_S} packets return"
+    quic = f"udp sport {QUIC_PORT} return", f"udp dport {QUIC_PORT} return"  # `nft` 1.0 merges two `!=` into one.
+    marking = either_header(f"IP dscp set {VOICE_MARK}")
+    return {
+        "call": Chain([*quic, f"update @callers {{ meta priority {allowance} }} goto voice"]),
+        "voice": Chain([too_many, *marking, f"meta priority set {class_id(SMALL)}"]),
+    }
 
 
 def _dealing(name: str, lanes: range) -> dict[str, Chain]:

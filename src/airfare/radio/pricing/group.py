@@ -1,0 +1,110 @@
+"""The price of the airtime around one radio, which follows what is sent there. Nothing here does any I/O.
+
+A radio's group is the links of which it hears either end. A link's figure is for the link alone, so collisions let a
+group fill only a part of the airtime. That part is learned from how long packets wait, and there are two such targets.
+Downloads yield to keep waits short, since a film's connection over several hops slows down long before the air is full.
+Films yield only to keep a queue from growing. A slow link beside hidden senders has long waits at any load.
+"""
+
+import math
+from collections.abc import Collection
+from typing import Annotated, TypeAlias
+
+from msgspec import Meta, Struct
+from msgspec.structs import astuple
+
+from airfare.model.quotes import ANY_KBPS, MAX_PRICE, Tariff
+
+GAIN = 0.3  # for each second. News and packets take over 3 s to cross seven slow hops and come back
+HASTE = 1.0  # A price falls faster in an idle group, by this times the shortfall. A leap mends too deep a fall.
+LEAP = 2.0  # times the excess: the part of what households pay, to which an overload takes the price at once
+LEAST_HELD = 0.25  # of a load. If less of it is households', steps are no larger for that
+SENDERS_TARGET = 0.95  # for any one sender
+SATURATED = 0.98  # A sender that is paced shows no more airtime than this, however much is offered to it.
+SATURATED_LEAP = 1.2  # So its price leaps again each time that the last leap has reached the gates.
+
+SHORT_WAIT_S = 0.022  # at which each target stays as it is
+LONG_WAIT_S = 0.08
+LEAST_DOWNLOADS = 0.1  # of the airtime is left to downloads, however long the short waits are
+LEAST_AIRTIME = 0.05  # is left to households, however much else is sent
+
+FIRST_TARGET = 0.8
+MOST_TARGET = 1.2  # Some links of a group can send at the same time.
+LEAST_TARGET = 0.4  # A wait under a lighter load has another cause, and slowing households would not end it.
+TARGET_GAIN, EXPLORING_GAIN = 0.04, 0.025  # for each second. The second is for a rise above the first target
+OVERLOAD, DRAIN_S = 1.25, 2.0  # During a load of so many targets and just after, a wait says nothing of the target.
+MOST_DRAIN = 0.2  # of the airtime. It is otherwise what would drain the excess wait in a second
+FULL = 0.9  # of the target. A lighter load says nothing of a higher one
+
+Figure: TypeAlias = Annotated[float, Meta(ge=0, le=1e15)]
+
+
+class Sending(Struct, frozen=True, array_like=True):
+    """What one radio sends. All but the wait are sums over its links of a rate over that link's capacity."""
+
+    wait_s: Figure = 0  # on the worst of its busy links
+    airtime: Figure = 0
+    households: Figure = 0  # the part that follows prices
+    downloads: Figure = 0  # a part of that
+    slope: Figure = 0  # of the households' airtime, against the price
+    crowd: Figure = 0  # what one kbps for each busy household would take
+
+
+def together(parts: Collection[Sending]) -> Sending:
+    waits_s, *sums = zip(*map(astuple, (Sending(), *parts)), strict=True)
+    return Sending(max(waits_s), *map(sum, sums))
+
+
+class Target:
+    """The load at which packets wait for a given time."""
+
+    def __init__(self, wait_s: float, first: float) -> None:
+        self.load, self._wait_s = first, wait_s
+        self._settled_s = 0.0  # since the last overload
+
+    def follow(self, seconds: float, sent: Sending) -> float:
+        """Returns the logarithm of the load's excess. While packets wait too long, it leaves room to drain them."""
+        lateness = min(sent.wait_s / self._wait_s - 1, 3)
+        self._settled_s = 0 if sent.airtime > OVERLOAD * self.load else self._settled_s + seconds
+        if lateness > 0:
+            is_telling = sent.airtime > LEAST_TARGET and self._settled_s > DRAIN_S
+        else:
+            is_telling = sent.airtime > FULL * self.load or self.load < FIRST_TARGET
+        if is_telling:
+            gain = EXPLORING_GAIN if lateness < 0 and self.load > FIRST_TARGET else TARGET_GAIN
+            self.load = min(max(self.load * math.exp(-gain * seconds * lateness), LEAST_TARGET), MOST_TARGET)
+        return math.log(max(sent.airtime, 1e-6) / self.load) + min(max(sent.wait_s - self._wait_s, 0), MOST_DRAIN)
+
+
+class AirPrice:
+    def __init__(self, *, is_shared: bool) -> None:
+        self.price = 0.0  # the utility of all the airtime, at the margin
+        first = FIRST_TARGET if is_shared else MOST_TARGET
+        self.comfort, self.limit = Target(SHORT_WAIT_S, first), Target(LONG_WAIT_S, first)
+        self._equal_kbps = ANY_KBPS
+
+    @property
+    def tariff(self) -> Tariff:
+        return Tariff(self.price, self._equal_kbps)
+
+    def step(self, seconds: float, senders: Collection[Sending]) -> None:
+        """A step is in proportion to the mean price of airtime on the households' paths.
+
+        So no household's rate moves by more than the excess, however many there are and however many groups it crosses.
+        """
+        sent = together(senders)
+        discomfort, overload = self.comfort.follow(seconds, sent), self.limit.follow(seconds, sent)
+        self._equal_kbps = round(min(self.limit.load, SENDERS_TARGET) / max(sent.crowd, 1 / ANY_KBPS))
+        if not (sent.airtime and sent.households and sent.slope):
+            self.price = 0.0
+            return
+        fullest = max(each.airtime for each in senders)
+        overload = max(overload, math.log(fullest / SENDERS_TARGET))
+        discomfort = min(discomfort, sent.downloads / LEAST_DOWNLOADS - 1)
+        room = math.log(sent.households / LEAST_AIRTIME)
+        excess = max(min(max(overload, discomfort), room, 1), -1)
+        paid = sent.households / sent.slope
+        scale = max(self.price, paid) / min(max(sent.households / sent.airtime, LEAST_HELD), 1)
+        step = math.expm1(GAIN * (1 + HASTE * max(-excess, 0)) * seconds * excess)
+        leap = min(SATURATED_LEAP if fullest > SATURATED else min(LEAP * excess, 1), LEAP * room)
+        self.price = min(max(self.price + step * scale, leap * paid, 0), MAX_PRICE)

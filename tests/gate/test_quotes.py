@@ -1,0 +1,109 @@
+"""The prices that relays pass to gates, in a fluid model whose hops take 150 ms."""
+
+import math
+from statistics import fmean
+
+import pytest
+
+from airfare.radio.pricing.group import LEAST_AIRTIME
+from tests.gate.fluid_air import FITS, TICK_S, Home, Row, valley
+
+LINK_KBPS = 40_000
+
+
+def loads(ticks):
+    return [tick.load for tick in ticks]
+
+
+def mean_kbps(row, seconds=10):
+    samples = [[home.rates[0] for home in row.homes] for _ in range(seconds) if row.run(1)]
+    return [fmean(each) for each in zip(*samples, strict=True)]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("loss", [0, 0.2])
+def test_250_households_behind_three_gates_and_seven_hops_settle_and_follow_a_fade_within_2_s(loss):
+    row = valley()
+    row.loss = loss
+    row.run(25)
+    calm = loads(row.run(25))
+    assert max(calm) < 1.1 * FITS and fmean(calm) > 0.85 * FITS
+
+    def kbps_over(link):
+        return sum(home.rates[0] for home in row.homes if link in home.hops)
+
+    before = kbps_over(busiest := max(row.links, key=kbps_over))
+    row.links[busiest] = row.links[busiest[::-1]] = 0.4 * row.links[busiest]
+    row.run(2)
+    assert kbps_over(busiest) < 0.85 * before
+    faded = loads(row.run(25))
+    assert max(faded) < 1.1 * FITS and fmean(faded) > 0.8 * FITS
+
+
+@pytest.mark.slow
+def test_a_fade_of_every_link_at_once_is_followed_within_4_s():
+    row = valley()
+    row.run(40)
+    row.links = {link: 0.4 * kbps for link, kbps in row.links.items()}
+    assert max(loads(row.run(4))) > 2 * FITS
+    assert max(loads(row.run(20))) < 1.1 * FITS
+
+
+def test_downloads_from_two_gates_share_one_channel_by_their_weights():
+    row = Row(4, LINK_KBPS, [Home(0, 0, 1, is_download=True, weight=3), Home(1, 3, 2, is_download=True)])
+    row.run(40)
+    heavy, light = mean_kbps(row)
+    assert heavy / light == pytest.approx(3, rel=0.15)
+
+
+def test_a_download_over_twice_the_hops_gets_the_same_airtime_and_a_film_gets_more():
+    homes = [Home(n, 0, 1 + n % 2, is_download=n < 2) for n in range(8)]
+    row = Row(3, LINK_KBPS, homes)
+    row.run(50)
+    near, far, near_film, far_film, *_ = mean_kbps(row)
+    assert near / far == pytest.approx(2, rel=0.1)
+    assert near_film > 1.5 * near and far_film > 2 * far
+
+
+def test_uploads_are_held_to_the_air_that_they_cross_before_the_gate():
+    row = Row(4, LINK_KBPS, [Home(n, 0, 3, is_download=False, uploads=True) for n in range(4)])
+    row.run(30)
+    assert 0.8 * FITS < fmean(loads(row.run(20))) < 1.02 * FITS
+
+
+def test_households_give_way_to_a_stream_and_take_back_what_it_leaves():
+    row = Row(3, LINK_KBPS, [Home(n, 0, 1, is_download=True) for n in range(4)])
+    row.run(30)
+    row.streams_kbps[2, 1] = 0.5 * LINK_KBPS
+    row.run(6)
+    assert sum(mean_kbps(row)) < 1.1 * (FITS - 0.5) * LINK_KBPS
+    row.streams_kbps.clear()
+    row.run(8)
+    assert sum(mean_kbps(row)) > 0.8 * FITS * LINK_KBPS
+
+
+def test_households_keep_some_air_beside_a_sender_that_pays_no_price():
+    row = Row(3, LINK_KBPS, [Home(n, 0, 1, is_download=True) for n in range(4)])
+    row.streams_kbps[2, 1] = LINK_KBPS
+    row.run(60)
+    assert sum(mean_kbps(row)) > 0.9 * LEAST_AIRTIME * LINK_KBPS
+
+
+@pytest.mark.parametrize("dead", [0, 1])
+def test_the_prices_of_a_dead_relay_hold_nobody_after_4_s(dead):
+    row = Row(4, LINK_KBPS, [Home(0, 0, 3, is_download=True)])
+    row.links[0, 1] = 100 * LINK_KBPS
+    row.run(20)
+    assert row.homes[0].share.most_kbps < LINK_KBPS
+    row.dead.add(dead)
+    row.run(4)
+    assert row.homes[0].share.most_kbps == math.inf
+
+
+def test_relays_fall_silent_once_no_gate_asks():
+    row = Row(4, LINK_KBPS, [Home(0, 0, 3, is_download=True)])
+    row.run(10)
+    row.gates.clear()
+    row.homes.clear()
+    row.run(400 * TICK_S)
+    assert not any(each.is_awake for each in row.exchanges)
