@@ -5,7 +5,7 @@ from statistics import fmean, quantiles
 import pytest
 
 from airfare.gate.delays import Panel, Totals, Witness
-from tests.gate.fluid import TICK_S, Sector
+from tests.gate.fluid import BUFFER_KBIT, TICK_S, Sector
 
 EITHER_WAY = pytest.mark.parametrize("has_timestamps", [True, False], ids=["timestamps", "round trips"])
 
@@ -113,3 +113,16 @@ def test_a_radios_jitter_is_not_taken_for_a_queue_and_hides_no_fade(jitter_s):
     assert down_kbps(sector.run(60, 20_000)) > 0.93 * 19_000
     fade = sector.run(60, 8000)[120:]
     assert down_kbps(fade) > 0.85 * 8000 and fmean(each.down_s for each in fade) < 0.02 + 3 * jitter_s
+
+
+@EITHER_WAY
+def test_a_gate_that_starts_behind_a_full_queue_drains_it(has_timestamps):
+    sector = Sector(19_000, has_timestamps=has_timestamps)
+    sector._queues_kbit[0] = BUFFER_KBIT
+    ticks = sector.run(20, 4000)[320:]
+    assert p95_s(ticks) < 0.05 and down_kbps(ticks) > 0.88 * 4000
+
+
+def test_a_gate_that_starts_on_a_long_busy_path_slows_it_for_a_second_at_most():
+    rates = [each.down_kbps[0] for each in Sector(19_000, each_way_s=0.15).run(20, 20_000)]
+    assert min(rates) > 0.72 * 19_000 and sum(rate < 19_000 for rate in rates) * TICK_S <= 1.2

@@ -30,8 +30,8 @@ def links(
 
     if (gate := call(relay, token, ask)) is None:
         fail("this relay has no gate. Give it a `[gate]` table, and start airfare-gate")
-    if troubles := gate.troubles():
-        fail(troubles[0])
+    if not gate.running or gate.report.trouble:
+        fail(gate.troubles()[0])
     if as_json:
         shown = [
             msgspec.structs.asdict(each) | {way: msgspec.structs.asdict(getattr(each, way)) for way in ("down", "up")}

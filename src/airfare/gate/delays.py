@@ -21,6 +21,7 @@ LOST_S = 3.0
 STRAGGLER_S = 0.05  # for which a round waits for its other answer, beyond twice the time of its first
 DEAF_ROUNDS = 20  # in a row that have shown nothing, after which a link's delay is not known
 LOSS_WEIGHT = 0.02  # of each round
+LONG_TRIP_S = 0.1  # Few idle paths have a longer round trip.
 BASELINE_S = 300.0  # The quickest round trip of the last one or two such spans is taken to have met no queue.
 
 
@@ -53,6 +54,7 @@ class Witness:
     address: Address
     asks_time: bool = True
     mute_until: float = -math.inf
+    may_be_queued: bool = True  # for all its answers so far. A long round trip then counts as a queue, which a cut tests
     _unanswered: int = 0
     _heard_at: float = -math.inf
     _quickest_s: tuple[float, float] = math.inf, math.inf
@@ -77,6 +79,9 @@ class Witness:
         if arrived_at >= self._span_ends_at:
             self._quickest_s, self._span_ends_at = (self._quickest_s[1], trip_s), arrived_at + BASELINE_S
         self._quickest_s = self._quickest_s[0], min(self._quickest_s[1], trip_s)
+        self.may_be_queued &= trip_s > LONG_TRIP_S
+        if self.may_be_queued:
+            return Delays(trip_s - LONG_TRIP_S, None)
         delay_s = trip_s - min(self._quickest_s)
         if its_time_s is None:
             return Delays(delay_s, None)
@@ -87,7 +92,7 @@ class Witness:
         return Delays(delay_s, down_s)
 
     def forget_baseline(self) -> None:
-        self._quickest_s, self._offset_s = (math.inf, math.inf), None
+        self._quickest_s, self._offset_s, self.may_be_queued = (math.inf, math.inf), None, False
 
 
 class Totals(NamedTuple):

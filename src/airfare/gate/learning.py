@@ -110,6 +110,7 @@ class Learning:
         if asked.answers and isinstance(node, Link):
             self._look_for_a_station(now, witness, delays.round_trip_s - asked.delays.round_trip_s)
         asked.answers.append((delays, witness))
+        witness.may_be_queued &= node in self._busy
         if asked.arrived is None and node in self._notes:
             asked.arrived = self._tree.totals(now, node, Direction.UP)
         self._waiting[node] = None
