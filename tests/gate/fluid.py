@@ -34,6 +34,7 @@ class Tick(NamedTuple):
     up_s: float
     down_kbps: list[float]  # what each gate sends
     up_kbps: list[float]
+    streams_kbps: float  # what the first gate would admit
 
 
 class FluidGate:
@@ -62,6 +63,7 @@ class Sector:
     ):
         self.gates = [FluidGate(stated_kbps, households) for _ in range(gates)]
         self.now, self._ticks, self._queues_kbit = 0.0, 0, [0.0, 0.0]
+        self.is_shaped = True
         self._has_timestamps, self._each_way_s = has_timestamps, each_way_s
         self._jitter_s, self._draw, self._waits_s = jitter_s, random.Random(1), (0, 0)
 
@@ -78,12 +80,14 @@ class Sector:
             there_s, back_s = (self._each_way_s + each for each in self._waits_s)
             for gate in self.gates:
                 self._probe(gate, there_s + down_s + detour_s, back_s + up_s)
-            ticks.append(Tick(down_s, up_s, *sent))
+            ticks.append(Tick(down_s, up_s, *sent, self.gates[0].link.capacities[0].streams_kbps(self.now)))
         return ticks
 
     def _send(self, direction, kbps, wanted_kbps, is_silent, only):
         carried_kbps, queue_kbit = 0 if is_silent else kbps, self._queues_kbit[direction]
-        limits = [gate.link.groups[direction].capacity.limit_kbps for gate in self.gates]
+        limits = [
+            gate.link.groups[direction].capacity.limit_kbps if self.is_shaped else math.inf for gate in self.gates
+        ]
         rates = [min(limit, wanted_kbps, 2.5 * kbps) * (only in (None, n)) for n, limit in enumerate(limits)]
         room_kbps = carried_kbps + (BUFFER_KBIT - queue_kbit) / TICK_S
         if direction and max(limits) >= kbps:  # The limit comes after the link, so senders find its rate gently.

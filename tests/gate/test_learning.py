@@ -1,5 +1,6 @@
 import math
 from ipaddress import ip_address
+from itertools import pairwise
 from statistics import fmean, quantiles
 
 import pytest
@@ -126,3 +127,47 @@ def test_a_gate_that_starts_behind_a_full_queue_drains_it(has_timestamps):
 def test_a_gate_that_starts_on_a_long_busy_path_slows_it_for_a_second_at_most():
     rates = [each.down_kbps[0] for each in Sector(19_000, each_way_s=0.15).run(20, 20_000)]
     assert min(rates) > 0.72 * 19_000 and sum(rate < 19_000 for rate in rates) * TICK_S <= 1.2
+
+
+def run_a_stream(sector, seconds, kbps, ladder=(1000, 4000, 8000), **options):
+    """It is not held by the gate's limit, and takes the layer that fits half a second after it has been told."""
+    ticks, told_kbps, sector.is_shaped = [], sector.gates[0].link.capacities[0].streams_kbps(sector.now), False
+    for _ in range(2 * seconds):
+        layer = max(each for each in (0, *ladder) if each <= 0.95 * told_kbps)
+        told_kbps = ticks[-1].streams_kbps if ticks else told_kbps
+        ticks += sector.run(0.5, kbps, wanted=(layer, 0), **options)
+    return ticks
+
+
+@pytest.mark.parametrize("detour_s", [0.02, 0.3])
+def test_a_longer_route_takes_nothing_from_a_stream(detour_s):
+    sector = Sector(19_000)
+    run_a_stream(sector, 5, 20_000)
+    assert min(each.streams_kbps for each in run_a_stream(sector, 20, 20_000, detour_s=detour_s)) > 8000 / 0.95
+
+
+def test_a_hiccup_of_the_radio_takes_nothing_from_a_stream():
+    sector = Sector(19_000)
+    run_a_stream(sector, 5, 20_000, ladder=(1000,))
+    ticks = [
+        tick for s in (0.02, 0.03, 0.05, 0.06, 0) for tick in sector.run(0.05, 20_000, wanted=(1000, 0), detour_s=s)
+    ]
+    assert {each.streams_kbps for each in ticks + run_a_stream(sector, 5, 20_000, ladder=(1000,))} == {19_000}
+
+
+@pytest.mark.parametrize("kbps", [2000, 8000, 15_000])
+def test_streams_are_told_of_a_fade_that_households_fill_and_of_its_end(kbps):
+    sector = warm()
+    fade = sector.run(20, kbps)[round((1 if kbps < 15_000 else 5) / TICK_S) :]
+    assert all(0.75 * kbps < each.streams_kbps < 1.1 * kbps for each in fade)
+    assert sector.run(8, 20_000)[-1].streams_kbps > 18_000
+
+
+@pytest.mark.parametrize("kbps", [5000, 7600])
+def test_a_stream_alone_is_cut_in_a_fade_and_seldom_raised_into_it_again(kbps):
+    sector = Sector(19_000)
+    run_a_stream(sector, 5, 20_000)
+    rates = [each.down_kbps[0] for each in run_a_stream(sector, 120, kbps)]
+    assert min(rates) == rates[120] == 4000
+    assert sum(before == 4000 < rate for before, rate in pairwise(rates)) <= 5
+    assert run_a_stream(sector, 40, 20_000)[-1].down_kbps == [8000]

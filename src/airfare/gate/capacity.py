@@ -17,6 +17,8 @@ from collections import deque
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from airfare.gate.steady import SteadyCapacity, is_same
+
 CLEAR_S, QUEUED_S = 0.006, 0.015  # Probes count as queued above the first, and a cut begins above the second.
 JITTER_TIMES, MOST_JITTER_S, JITTER_SAMPLES = 4.0, 0.03, 60  # So many times the mean jitter is taken off each delay.
 LEAST_KBPS = 250
@@ -38,6 +40,7 @@ PAUSE_S = 1.5  # after a queue, until the limit rises
 USED = 0.75  # of the limit. While less is sent, a rise shows nothing, so it is slow
 FIRST_RISE, RISE_GROWTH, FASTEST_RISE, IDLE_RISE = 0.08, 4.0, 0.8, 0.1  # for each second
 AMPLE_KBPS = 2000  # Two gates that fill one link cannot talk, so the one with less for each household rises faster.
+DEEP_S, STANDING_S = 0.08, 0.6  # A queue that grows by the first, or changes and stands for the second, is no hiccup.
 LIFTED = 8  # times the capacity that was last found. A link with no stated rate then has no limit
 
 
@@ -56,11 +59,15 @@ class _Spell:
     """A run of probes that have all waited."""
 
     before_kbps: float
+    began_at: float
+    first_delay_s: float
+    passed_kbps: float  # the capacity that was found before, if the limit has risen past that and is being used
     samples: deque[Sample] = field(default_factory=deque)
     cut_at: float = math.inf
     kbps: float = math.inf  # the capacity that it shows
     has_grown: bool = False  # so the link has been seen to carry less than was sent
     is_certain: bool = False  # It has grown, or has shrunk under a cut.
+    is_confirmed: bool = False  # so streams are held to it too
     trial: Sample | None = None  # the first since less has been sent
     had_silence: bool = False
     deeper_cuts: int = 0
@@ -89,6 +96,7 @@ class Capacity:
         self._found_kbps = self._told_kbps = math.inf
         self._rises_at = self._gave_up_at = self._deaf_until = -math.inf
         self._rising_s = 0.0
+        self._for_streams = SteadyCapacity()
 
     @property
     def is_queued(self) -> bool:
@@ -98,6 +106,10 @@ class Capacity:
     def _steadying_s(self) -> float:
         """The more jitter, the longer a rate must be measured."""
         return 3 * JITTER_TIMES * self.jitter_s
+
+    def streams_kbps(self, now: float) -> float:
+        """What streams may be admitted against."""
+        return min(self._for_streams.kbps(now, self.kbps), self.most_kbps)
 
     def is_a_queue(self, delay_s: float) -> bool:
         return delay_s - JITTER_TIMES * self.jitter_s > CLEAR_S
@@ -133,11 +145,14 @@ class Capacity:
         if sample.delay_s <= CLEAR_S:
             if self._spell:
                 self._end(self._spell, sample)
-            if last and now >= self._rises_at and sample.left_at > last.left_at:
-                self._rise(sample.left_at - last.left_at, sample.kbit - last.kbit)
+            if last and now >= self._rises_at and (seconds := sample.left_at - last.left_at) > 0:
+                self._rise(seconds, sample.kbit - last.kbit)
+                carried_kbps = (sample.kbit - last.kbit) / (seconds + JITTER_TIMES * self.jitter_s)
+                self._for_streams.note_carried(SAFE_SHARE * carried_kbps)
             self.limit_kbps = self.kbps
             return False
-        spell = self._spell = self._spell or _Spell(self.kbps)
+        passed_kbps = self._found_kbps if self.is_binding and self.kbps > self._found_kbps else math.inf
+        spell = self._spell = self._spell or _Spell(self.kbps, now, sample.delay_s, passed_kbps)
         spell.add(sample, SPAN_S + 2 * self._steadying_s)
         self._measure(now, spell)
         if spell.cut_at == math.inf:
@@ -148,12 +163,15 @@ class Capacity:
             self.undo()
         else:
             self._drain(now, spell, sample, later_kbit)
+            self._confirm(now, spell, sample)
         return self._spell is None
 
     def undo(self) -> None:
         """Takes back the cuts of the present spell."""
         if self._spell:
             self.kbps = self.limit_kbps = self._spell.before_kbps
+            if self._spell.is_confirmed:
+                self._for_streams.undo()
         self._spell = None
 
     def rest(self, seconds: float) -> None:
@@ -193,6 +211,7 @@ class Capacity:
         kbps = SAFE_SHARE * (clear.kbit - peak.kbit) / max(clear.left_at - peak.left_at, 1e-6)
         if kbps > self.kbps / GROWING:
             self.kbps = min(kbps, spell.before_kbps)
+            self._for_streams.note_carried(self.kbps)
         if not spell.has_grown and spell.before_kbps < math.inf:
             self.kbps = max(self.kbps, UNSURE_CUT * spell.before_kbps)
 
@@ -223,6 +242,14 @@ class Capacity:
             queue_s = max(queue_s + later_kbit / spell.kbps - (now - sample.entered_at), 0)
         least_share = LEAST_SHARE if spell.is_certain else LEAST_UNSURE_SHARE
         self.limit_kbps = self.kbps * max(1 - queue_s / DRAIN_S, least_share)
+
+    def _confirm(self, now: float, spell: _Spell, sample: Sample) -> None:
+        growth_s = sample.delay_s - spell.first_delay_s
+        stands = abs(growth_s) > 2 * FALL_S and now > spell.began_at + STANDING_S
+        is_again = is_same(self.kbps, spell.passed_kbps)
+        if spell.is_confirmed or growth_s > DEEP_S or stands or is_again:
+            self._for_streams.fall(now, self.kbps, is_new=not spell.is_confirmed)
+            spell.is_confirmed = True
 
     def _give_up(self, now: float, spell: _Spell) -> None:
         """Someone else's traffic fills the queue, so a cut would only hand the link to it."""

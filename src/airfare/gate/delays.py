@@ -54,7 +54,9 @@ class Witness:
     address: Address
     asks_time: bool = True
     mute_until: float = -math.inf
-    may_be_queued: bool = True  # for all its answers so far. A long round trip then counts as a queue, which a cut tests
+    may_be_queued: bool = (
+        True  # for all its answers so far. A long round trip then counts as a queue, which a cut tests
+    )
     _unanswered: int = 0
     _heard_at: float = -math.inf
     _quickest_s: tuple[float, float] = math.inf, math.inf

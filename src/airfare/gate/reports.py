@@ -1,6 +1,7 @@
 """What the gate tells its relay."""
 
 import math
+import time
 
 from airfare.gate.tree import HEADERS, Household, Link, Tree
 from airfare.model.gate import GateLink, GateReport, LinkLoad
@@ -47,6 +48,7 @@ def _link(link: Link) -> GateLink:
             round(meter.queued_s),
             meter.fades,
             _payload_kbps(meter.least_kbps),
+            _payload_kbps(group.capacity.streams_kbps(time.monotonic())),
         )
         for group, meter in zip(link.groups, link.meters, strict=True)
     )

@@ -20,6 +20,9 @@ class WatchedCapacity(Capacity):
     def is_queued(self) -> bool:
         return bool(self._queued)
 
+    def streams_kbps(self, now: float) -> float:
+        return self.kbps
+
     def start_counting_again(self) -> None:
         super().start_counting_again()
         self._samples.clear()
