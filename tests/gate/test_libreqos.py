@@ -47,7 +47,7 @@ def way(listing, address):
 
 
 def test_circuits_go_under_their_nodes_and_virtual_sites_limit_nothing(config):
-    nodes = "North", "Mühle", "Town", "Gone", ""
+    nodes = "North", "Mu\u0308hle", "Town", "Gone", ""
     listing = read_listing(config(*(row(n, f"10.64.0.{n}", node) for n, node in enumerate(nodes))))
     ways = [["Hill", "North"], ["Hill", "Mühle"], ["Hill"], [], []]
     assert [way(listing, f"10.64.0.{n}") for n in range(5)] == ways

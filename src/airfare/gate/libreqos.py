@@ -11,6 +11,7 @@ from typing import Annotated, NamedTuple, TypeAlias
 import msgspec
 from msgspec import Meta, Struct
 
+from airfare.gate.sheet import tidy
 from airfare.model.notes import Notes
 from airfare.model.tree import MAX_MBPS
 
@@ -113,7 +114,7 @@ def _read_sites(document: object, notes: Notes) -> Network:
         waiting += _children(shaped_at, site.children or {})
         if site.id is not None:
             network.by_id[str(site.id)] = shaped_at
-        network.by_name.setdefault(_tidy(site.name or name), shaped_at)
+        network.by_name.setdefault(tidy(site.name or name), shaped_at)
         if is_virtual:
             notes.add("Left out virtual sites, and joined their children to their parents", name)
             continue
@@ -128,7 +129,7 @@ def _read_sites(document: object, notes: Notes) -> Network:
 def _children(parent: str | None, sites: dict[str, object]) -> Iterator[tuple[str | None, str, _Site]]:
     for name, about in sites.items():
         try:
-            yield parent, _tidy(name), msgspec.convert(about, _Site, strict=False)
+            yield parent, tidy(name), msgspec.convert(about, _Site, strict=False)
         except msgspec.ValidationError as error:
             raise ValueError(f"site {name!r}: {error}") from None
 
@@ -143,9 +144,9 @@ def _read_version_3(document: object, notes: Notes) -> Network:
     for kind, ids in ("nodes", [each.id for each in file.topology]), ("circuits", [each.id for each in file.circuits]):
         if repeated := [each for each, count in Counter(ids).items() if count > 1]:
             raise ValueError(f"two {kind} have the id {repeated[0]!r}")
-    counts = Counter(_tidy(each.name) for each in file.topology)
+    counts = Counter(tidy(each.name) for each in file.topology)
     names = {
-        each.id: name if (name := _tidy(each.name)) and counts[name] == 1 else _tidy(f"{name} ({each.id})")
+        each.id: name if (name := tidy(each.name)) and counts[name] == 1 else tidy(f"{name} ({each.id})")
         for each in file.topology
     }
     network = Network(circuits=file.circuits, by_id=dict(names))
@@ -162,8 +163,3 @@ def _read_version_3(document: object, notes: Notes) -> Network:
 
 def _limit(mbps: float | None) -> float | None:
     return mbps if mbps and mbps <= MAX_MBPS else None
-
-
-def _tidy(name: str) -> str:
-    """As the cells of a CSV file are read."""
-    return " ".join(name.split())

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from airfare.gate import libreqos
 from airfare.gate.settings import Pool
 from airfare.gate.sheet import BadListing as BadListing
-from airfare.gate.sheet import Row, place_words, read_sheet
+from airfare.gate.sheet import Row, place_words, read_sheet, tidy
 from airfare.model.households import WEIGHTS, ListedHousehold
 from airfare.model.notes import Notes
 from airfare.model.tree import StatedLink
@@ -75,7 +75,7 @@ def parse_listing(
         beside = read_network() if is_libreqos else None
         place = f"the {libreqos.NETWORK_FILE} beside it"
         network = libreqos.Network() if beside is None else _network(_decoded(beside, notes), place, notes)
-    network.by_name = {name: name for name in own_links} | network.by_name
+    network.by_name = {tidy(name): name for name in own_links} | network.by_name
     reading = _Reading(is_libreqos, network, notes)
     for row in rows:
         reading.add(row)
@@ -106,7 +106,7 @@ def _network(text: str, place: str, notes: Notes, *, has_circuits: bool = False)
 
 
 def _row_of(circuit: libreqos.Circuit) -> Row:
-    plan, name = circuit.plan, " ".join((circuit.display_name or circuit.id).split())
+    plan, name = circuit.plan, tidy(circuit.display_name or circuit.id)
     rates = (plan.ceil_down_mbps, plan.ceil_up_mbps), (plan.commit_down_mbps, plan.commit_up_mbps)
     place, prefixes = f"the circuit {circuit.id!r}", list(circuit.match.prefixes)
     return Row(place, circuit.id, name, prefixes, *rates, link_ids=(circuit.parent,))

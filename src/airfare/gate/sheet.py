@@ -3,6 +3,7 @@
 import csv
 import io
 import re
+import unicodedata
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -62,6 +63,11 @@ def place_words(place: int | str) -> str:
     return f"line {place}" if isinstance(place, int) else place
 
 
+def tidy(text: str) -> str:
+    """So that one name is spelled alike in every file."""
+    return " ".join(unicodedata.normalize("NFC", text).split())
+
+
 def read_sheet(text: str) -> tuple[bool, Iterator[Row]]:
     """Returns whether it is LibreQoS's, and its rows. Both this and they raise BadListing."""
     lines = io.StringIO(text, newline="").readlines()
@@ -84,7 +90,7 @@ def _cells(lines: list[str], skipped: int, delimiter: str) -> Iterator[tuple[int
     reader, line = csv.reader(lines[skipped:], delimiter=delimiter, skipinitialspace=True, strict=True), skipped + 1
     try:
         for row in reader:
-            if any(cells := [" ".join(cell.split()) for cell in row]):
+            if any(cells := list(map(tidy, row))):
                 yield line, cells
             line = skipped + reader.line_num + 1
     except csv.Error as error:
@@ -100,7 +106,8 @@ def _headings(line: int, cells: list[str]) -> tuple[_Format, list[str]]:
         if headings.count(heading) > 1:
             raise BadListing(line, f'two columns are headed "{heading}"')
         if heading not in headings and heading in form.required:
-            raise BadListing(line, f'no column is headed "{heading}". It needs these: {", ".join(form.required)}')
+            needed = ", ".join(form.required)
+            raise BadListing(line, f'no column is headed "{heading}". The first row must have these headings: {needed}')
     uploads = {each for each in headings if "upload" in each} - {form.minimums[1]}
     if form is _OURS and uploads and form.ceilings[1] not in uploads:
         raise BadListing(line, f'the column for uploads must be headed "{form.ceilings[1]}"')
