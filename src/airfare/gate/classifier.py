@@ -8,7 +8,7 @@ The class travels to the gate's queue in the packet's `tc_index`, which leaves i
 
 import socket
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 from contextlib import suppress
 from ipaddress import IPv6Address, ip_network
 from typing import NamedTuple
@@ -48,7 +48,7 @@ _SOCKET = 168  # likewise. A packet that is forwarded has none
 _INDEX, _PORTS, _TRANSPORT, _MARK, _HEADER, _KEY = -4, -8, -12, -16, -64, -88  # on the stack
 _ADDRESS = _KEY + 4
 _MAPPED = bytes(10) + b"\xff\xff"  # before an IPv4 address
-_EXPIRES_NS, _TRUSTS_MARKS = range(2)  # the words of the settings
+_TICK_BITS, _GRACE_TICKS, _TICKS_BETWEEN_GRACES = 28, 8, 112  # A tick is 0.27 s, so those are 2 s and 30 s.
 
 
 class HouseholdBytes(NamedTuple):
@@ -85,19 +85,27 @@ class Classifier:
         self._households = ebpf.SharedArray(HOUSEHOLDS.stop, _WORDS)
         self._links = ebpf.SharedArray(LINKS.stop, _WORDS)
         self._strangers = ebpf.SharedArray(STRANGERS, 2)
-        self._settings = ebpf.SharedArray(1, 2)
+        self._lease = ebpf.SharedArray(1, 1)  # when it ends, in nanoseconds
+        self._destinations, self._graces = ebpf.PrefixTrie(MAX_PREFIXES), ebpf.SharedArray(HOUSEHOLDS.stop, 1)
+        self._expected: Set[str] = set()
 
     def close(self) -> None:
-        for each in self._prefixes, self._sources, self._households, self._links, self._strangers, self._settings:
-            each.close()
+        for trie in self._prefixes, self._sources, self._destinations:
+            trie.close()
+        for array in self._households, self._links, self._strangers, self._lease, self._graces:
+            array.close()
 
     def renew_lease(self, until: float) -> None:
         """Takes a time on the monotonic clock."""
-        self._settings.words[_EXPIRES_NS] = round(until * 1e9)
+        self._lease.words[0] = round(until * 1e9)
 
-    def trust_marks(self, trusts: bool) -> None:
-        """A stream can come from the mesh only if there is another relay. Until then a mark is a household's own."""
-        self._settings.words[_TRUSTS_MARKS] = trusts
+    def expect_streams(self, destinations: Set[str]) -> None:
+        """Takes the prefixes to which granted streams come from the mesh. A mark counts only on the way to these."""
+        for prefix in self._expected - destinations:
+            self._destinations.remove(*_key(prefix))
+        for prefix in destinations - self._expected:
+            self._destinations.put(*_key(prefix), 1)
+        self._expected = destinations
 
     def put(self, prefix: str, household: int) -> None:
         self._prefixes.put(*_key(prefix), household)
@@ -201,20 +209,35 @@ class Classifier:
         ]
 
     def _if_marked(self, label: str) -> Program:
+        """The gate hears of a new stream up to a second late. So now and then, any mark counts for a moment."""
         return [
-            store(4, STACK, _INDEX, 0),
-            *look_up(self._settings.fd, _INDEX, "pass"),
-            load(R1, 8, R0, 8 * _TRUSTS_MARKS),
-            jump_if(R1, "==", 0, "ungranted"),
             load(R1, 4, STACK, _MARK),
-            *(jump_if(R1, "==", mark, label) for mark in (*MARKS, *DEMOTED_MARKS.values())),
+            *(jump_if(R1, "==", mark, "marked") for mark in (*MARKS, *DEMOTED_MARKS.values())),
+            jump("ungranted"),
+            "marked",
+            *_read_far_end(Direction.UP),
+            *look_up(self._destinations.fd, _KEY, "unexpected"),
+            jump(label),
+            "unexpected",
+            call(Helper.MONOTONIC_NS),
+            compute(R0, ">>", _TICK_BITS),
+            store(8, STACK, _HEADER, R0),
+            *look_up(self._graces.fd, _INDEX, "ungranted"),
+            load(R1, 8, STACK, _HEADER),
+            load(R2, 8, R0, 0),  # the tick in which its last grace began
+            compute(R2, "+", _GRACE_TICKS),
+            jump_if(R1, "<", R2, label),
+            compute(R2, "+", _TICKS_BETWEEN_GRACES),
+            jump_if(R1, "<", R2, "ungranted"),
+            store(8, R0, 0, R1),
+            jump(label),
         ]
 
     def _check_lease(self) -> Program:
         return [
             store(4, STACK, _INDEX, 0),
-            *look_up(self._settings.fd, _INDEX, "pass"),
-            load(R1, 8, R0, 8 * _EXPIRES_NS),
+            *look_up(self._lease.fd, _INDEX, "pass"),
+            load(R1, 8, R0, 0),
             store(8, STACK, _HEADER, R1),
             call(Helper.MONOTONIC_NS),
             load(R1, 8, STACK, _HEADER),
@@ -241,21 +264,10 @@ class Classifier:
         ]
 
     def _note_meeting(self) -> Program:
-        """It puts the packet's source in the key, in place of the household."""
-
-        def copy(offset: int, to: int) -> Program:
-            return [load(R1, 4, STACK, _HEADER + offset), store(4, STACK, _ADDRESS + to, R1)]
-
         return [
             load(R1, 4, PACKET, _LENGTH),
             jump_if(R1, "<=", SMALL_BYTES, "meeting noted"),
-            load(R1, 4, PACKET, _PROTOCOL),
-            jump_if(R1, "==", socket.htons(0x86DD), "ipv6 source"),
-            *copy(12, 12),
-            jump("source read"),
-            "ipv6 source",
-            *(each for at in (0, 4, 8, 12) for each in copy(8 + at, at)),
-            "source read",
+            *_read_far_end(Direction.DOWN),
             *look_up(self._sources.fd, _KEY, "meeting noted"),
             load(R1, 4, R0, 0),
             store(8, RECORD, 8 * _MEETING, R1),
@@ -322,6 +334,24 @@ def _read_headers(direction: Direction) -> Program:
         compute(R2, "&", 63),
         "read",
         store(4, STACK, _MARK, R2),
+    ]
+
+
+def _read_far_end(direction: Direction) -> Program:
+    """Puts the packet's other address in the key, in place of the household's."""
+    at_v4, at_v6 = (12, 8) if direction is Direction.DOWN else (16, 24)
+
+    def copy(offset: int, to: int) -> Program:
+        return [load(R1, 4, STACK, _HEADER + offset), store(4, STACK, _ADDRESS + to, R1)]
+
+    return [
+        load(R1, 4, PACKET, _PROTOCOL),
+        jump_if(R1, "==", socket.htons(0x86DD), "far ipv6"),
+        *copy(at_v4, 12),
+        jump("far end read"),
+        "far ipv6",
+        *(each for at in (0, 4, 8, 12) for each in copy(at_v6 + at, at)),
+        "far end read",
     ]
 
 
