@@ -166,13 +166,10 @@ async def repeat(network: Network, households: int, size: int, gaps_s: tuple[flo
     fetching = asyncio.gather(*map(household, range(households)))
     await asyncio.sleep(seconds)
     cpu_percent = 100 * (network.gateway_cpu_s() - cpu_s) / seconds
-    listing = await network.ask("gateway", "GET", "/v1/streams") if network.is_managed else []
-    grants = [each["grant"]["kbps"] for each in listing if each["grant"]["state"] != "stopped"]
     await fetching
     percentiles = quantiles(times, n=100)
     figures = {"fetches": len(times), "p50_s": percentiles[49], "p95_s": percentiles[94], "cpu_percent": cpu_percent}
-    flow = {"flowing_mbps": len(times) * size * 8e-6 / seconds, "reserved_mbps": sum(grants) / 1000}
-    return figures | flow | {"streams": len(grants)}
+    return figures | {"flowing_mbps": len(times) * size * 8e-6 / seconds}
 
 
 def play_base_layer(network: Network, seconds: float) -> Figures:

@@ -5,11 +5,9 @@ python -m benchmarks.plans 10 10000
 
 import json
 import signal
-import socket
 import subprocess
 import sys
 import tempfile
-import threading
 import time
 import urllib.request
 from collections.abc import Callable
@@ -19,7 +17,6 @@ from pathlib import Path
 from airfare_lab.harness.namespace import Namespace
 from airfare_lab.packets.rooftop import AIRFARE, API, Rooftop, write_mesh_key
 
-MAX_DRAWING = 3000  # With more, the sender is so slow that each household rests, and needs no class.
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -45,7 +42,6 @@ def usage(pid: int) -> tuple[float, float]:
 
 def measure(gateway: Rooftop, count: int) -> dict[str, object]:
     addresses, pauses = [f"10.65.{n >> 8}.{n & 255}" for n in range(count)], [0.0]
-    are_classed = threading.Event()
 
     def command(*arguments: object) -> float:
         return seconds(lambda: subprocess.check_output([AIRFARE, *map(str, arguments)]))
@@ -64,16 +60,10 @@ def measure(gateway: Rooftop, count: int) -> dict[str, object]:
         seconds(lambda: digest() and time.monotonic() > settled_at)
         return taken_s
 
-    def send_to_all() -> None:
-        with socket.socket(type=socket.SOCK_DGRAM) as out:
-            while not are_classed.wait(0.05):
-                for address in addresses[:MAX_DRAWING]:
-                    out.sendto(bytes(400), (address, 9))
-
     def all_have_classes() -> bool:
         time.sleep(0.5)
         digest()
-        return gateway.namespace.run("tc class show dev mesh0").count("ceil 21200Kbit") == min(count, MAX_DRAWING)
+        return gateway.namespace.run("tc class show dev afh_down").count("ceil 20900Kbit") == count
 
     figures: dict[str, object] = {"first reload, s": reload(30)}
     figures |= {"reload of one change, s": reload(20)}
@@ -85,12 +75,9 @@ def measure(gateway: Rooftop, count: int) -> dict[str, object]:
         time.sleep(10)
         after_s, megabytes = usage(process.pid)
         figures[f"idle {name}, % of a core and MB"] = round(10 * (after_s - before_s), 1), round(megabytes)
-    gateway.gate.terminate()  # It would give some of them streams.
-    threading.Thread(target=send_to_all).start()
     figures["all have classes, s"] = seconds(all_have_classes)
-    are_classed.set()
     return figures | {
-        "relay then, MB": round(usage(gateway.relay.pid)[1]),
+        "gate then, MB": round(usage(gateway.gate.pid)[1]),
         "longest wait for the API, s": round(max(pauses), 3),
     }
 

@@ -243,12 +243,12 @@ Eight more marked lines were not among the 51: the six above, a steward that die
 | W34, a full collection of garbage | fixed | |
 | W35, a firewall's drops | still Wrong | Most of it is fixed. The proofs for the rest are rejected. |
 | W36, an IPv6 sender behind a router | wait or refusal | It must give `source`. |
-| W37, a weight under 1 | still Wrong | |
+| W37, a weight under 1 | fixed | Only the gate's code holds weights now, and it splits offloaded packets. |
 | W38, flow offloading | still Wrong | |
 | W39, a proxy that names no client | still Wrong | Restored, for callers with no token. |
 | W40, rivals that cannot decode each other | still Wrong | |
 | W41, a fade behind a bridged radio | still Wrong | Proved for the first losses. |
-| W42, a ceiling for each prefix | still Wrong | |
+| W42, a ceiling for each prefix | fixed | A household has one class, which no firewall rule chooses. |
 | W43, a mark and a class | still Wrong | |
 | W44, a silent drop in a tail | still Wrong | Proved for a viewer that has answered pings and sends nothing else. |
 | W45, mute viewers stall one by one | still Wrong | The proof is rejected. |

@@ -172,13 +172,16 @@ def test_a_gateway_holds_a_household_to_the_upload_ceiling_in_a_libreqos_file(ro
     roofs.play("a", lambda _: download(roofs, host, roofs["a"].namespace, roofs["a"].v4).settles_at(4000))
 
 
-def test_3000_households_that_all_draw_at_once_are_each_held_to_their_ceiling(roofs):
-    """Each is sent twice its ceiling. The kernel cuts each send into nine packets, to spare the processor."""
+def test_500_households_that_all_draw_at_once_are_each_held_to_their_ceiling(roofs):
+    """Each is sent twice its ceiling. The kernel cuts each send into nine packets, to spare the processor.
+
+    They have 3,000 classes. Deleting many more would hold the whole machine's network lock for seconds.
+    """
     roofs.wire("a", "b", "mbps = 5000")
     internet, _ = roofs.household("a", "198.51.100.0/24")
     roofs.route("ab", "10.65.0.0/16")
     roofs["b"].namespace.run("ip route add blackhole 10.65.0.0/16")
-    addresses = [f"10.65.{n >> 8}.{n & 255}" for n in range(3000)]
+    addresses = [f"10.65.{n >> 8}.{n & 255}" for n in range(500)]
     list_households(roofs["a"], HEAD + "".join(f"House,{address},0.1,\n" for address in addresses))
     roofs.start()
     out = roofs.stack.enter_context(udp_socket(internet, addresses[0]))
@@ -195,7 +198,7 @@ def test_3000_households_that_all_draw_at_once_are_each_held_to_their_ceiling(ro
         classes = roofs["a"].namespace.run("tc -s class show dev afh_down").split("class htb afa:")
         return [int(each.split(" Sent ")[1].split()[0]) for each in sorted(classes) if "ceil 104496bit" in each]
 
-    wait(lambda: flood(1, 110) or len(sent_bytes()) == 3000, "their classes")
+    wait(lambda: flood(1, 110) or len(sent_bytes()) == 500, "their classes")
     flood(1, 1400)
     began, before = time.monotonic(), sent_bytes()
     flood(6, 1400)
@@ -203,7 +206,7 @@ def test_3000_households_that_all_draw_at_once_are_each_held_to_their_ceiling(ro
     kbps = sorted((new - old) / 125 / seconds for new, old in zip(after, before, strict=True))
     print(seconds, kbps[0], kbps[-1])
     assert kbps[0] >= 85 and kbps[-1] <= 112
-    assert asyncio.run(kbps_on_the_wire(roofs["b"], "to-a", 1)) <= 3000 * 112
+    assert asyncio.run(kbps_on_the_wire(roofs["b"], "to-a", 1)) <= 500 * 112
 
 
 def test_a_reload_changes_a_links_figure_and_names_the_setting_that_needs_a_restart(roofs):

@@ -2,7 +2,7 @@
 
 A rule can select a table by a packet's source, its ports or the interface by which it arrives. So the question names
 as much of those as the stream does. Where the kernel insists on a source and the stream names none, it gets a likely
-one: an address on the internet for a gate's stream, and the previous hop's for any other.
+one: an address on the internet for a stream that names no sender, and the previous hop's for any other.
 
 If a rule or a source-specific route depends on something that the stream leaves open, such as a firewall mark, the
 kernel is also asked about a packet that meets it.
