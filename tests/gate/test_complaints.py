@@ -63,7 +63,7 @@ def test_why_gives_a_households_rate_its_bottleneck_and_its_last_refusal_or_stal
         mill, farm, unlisted, cut_off = await asyncio.gather(*map(why, ("muhle", "10.64.8.2", "10.64.9.2", "low")))
         assert mill.startswith(f"{MILL} (10.64.7.0/24) is being sent")
         assert "limited by its plan's ceiling of 5 Mbps; it has had no refusal or stall" in mill
-        assert re.match(r"Hill Farm \S+ is being sent 1[2-5]\S* Mbps from a, and its bottleneck is ", farm)
+        assert re.match(r"Hill Farm \S+ is being sent 1[2-5]\S* Mbps from a, and its bottleneck is the hop b > c", farm)
         assert unlisted.startswith("10.64.9.0/24 is being sent nothing from a, and ")
         assert "has no stream, because relay a has no route" in cut_off
         assert "2 households match" in await why("farm", status=1)

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 from airfare.daemon.setbacks import address_of
 from airfare.daemon.settings import Settings
 from airfare.daemon.shell import Shell
-from airfare.gate.ways import address_in, names_on_the_way
+from airfare.gate.ways import address_in, addresses_in, names_on_the_way
 from airfare.model.households import HouseholdAnswer, ListedHousehold, Setback, first_address
 from airfare.model.status import SessionStatus
 from airfare.model.stream import Borrowing, Cause, DeadEnd, Explain, Reply, Result, State
@@ -120,7 +120,8 @@ class Complaints:
         gate, radio = self._shell.gate.status, self._settings.config.radio
         if not (gate and gate.running and isinstance(radio, LinuxSettings)):
             return "and has no stream to show its bottleneck, because no gate runs here"
-        return gate.report.bottleneck_words(names_on_the_way(ip_address(to), radio, self._settings.households))
+        quoted = self._shell.gate.price_to(each.packed for each in addresses_in(household.prefixes[0]))
+        return gate.report.bottleneck_words(names_on_the_way(ip_address(to), radio, self._settings.households), quoted)
 
     def _setback_words(self, setback: Setback | None) -> str:
         if setback is None:
