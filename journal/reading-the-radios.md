@@ -22,3 +22,4 @@ LibreNMS's four recordings of Ubiquiti radios were served by Net-SNMP. The LTU g
 - **Airtime sets no capacity.** I meant to divide the carried rate by the airtime. But a frozen high airtime then lowers the limit at every poll, and in a fade the offered rate over a full airtime keeps it too high. Airtime is used in the one safe direction: to show that a figure is too low.
 - **A frozen figure is told by a counter that should move,** such as a station's connection time. An unchanged capacity shows nothing, since a good link keeps its rate for hours.
 - **A sector's figure is its best station's.** Where stations cannot be matched to households, as on OpenWrt, that is too high for a mix of stations, and only the pings can correct it.
+- **Each request is tried four times.** At first one late answer failed the whole poll, and the figure lapsed. The test of a real gate showed that in 2 of 5 runs under noise, where the agent took over 2 s. I suspect that it was waiting for the kernel's lock on interfaces, but did not show that.

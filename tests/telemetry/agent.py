@@ -9,6 +9,7 @@ from pathlib import Path
 
 UBIQUITI = "1.3.6.1.4.1.41112.1"
 SNMPD = Path(sys.prefix, "snmpd/usr/sbin/snmpd")
+MODULES = "pass_persist,vacm_conf"  # Its others read the interfaces, and wait for whoever else changes any.
 COMMUNITY = "a-secret-community"
 TICKING = "ticking"
 
@@ -29,7 +30,7 @@ class Agent:
         self._figures, self._config, self._log = folder / "figures.json", folder / "snmpd.conf", folder / "snmpd.log"
         script = f"{sys.executable} -S {__file__} {self._figures}"
         self._config.write_text(f"rocommunity {COMMUNITY}\npass_persist .{UBIQUITI} {script}\n")
-        self.command = [SNMPD, "-f", "-C", "-c", self._config, "-m", "", "-I", "-smux", "-Lf", self._log]
+        self.command = [SNMPD, "-f", "-C", "-c", self._config, "-m", "", "-I", MODULES, "-Lf", self._log]
         self.command += [f"--persistentDir={folder}", f"udp:{host}:{port}"]
         self.say({})
 

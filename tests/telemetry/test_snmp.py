@@ -3,6 +3,8 @@
 import asyncio
 import socket
 from ipaddress import ip_address
+from itertools import count
+from threading import Thread
 
 import pytest
 
@@ -57,6 +59,30 @@ def test_a_sector_gives_each_stations_capacity_through_a_fade_and_after_one_has_
 def test_either_family_of_airfiber_gives_a_capacity_for_each_direction(agent, values):
     [reading] = readings(agent, Make.AIRFIBER, values)
     assert (reading.peers, reading.mhz) == ((Peer(None, 70_000, 30_000),), 5840)
+
+
+def test_a_lost_datagram_costs_neither_a_walk_nor_a_poll(agent):
+    def forward(near, far):
+        for number in count():
+            request, asker = near.recvfrom(2000)
+            if not request:
+                return
+            if number not in (1, 13):
+                far.send(request)
+                near.sendto(far.recv(2000), asker)
+
+    values = airmax(("10.64.1.1", 9000))
+    with socket.socket(type=socket.SOCK_DGRAM) as near, socket.socket(type=socket.SOCK_DGRAM) as far:
+        near.bind(("127.0.0.1", 0))
+        far.connect(("127.0.0.1", int(agent.url.rpartition(":")[2])))
+        agent.url = "snmp://{}:{}".format(*near.getsockname())
+        (forwarding := Thread(target=forward, args=(near, far))).start()
+        try:
+            found = readings(agent, Make.AIRMAX, values, values)
+        finally:
+            near.sendto(b"", near.getsockname())
+            forwarding.join()
+    assert [each.peers[0].down_kbps for each in found] == [9000, 9000]
 
 
 def test_a_capacity_of_nothing_or_less_is_no_figure(agent):

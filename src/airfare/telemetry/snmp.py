@@ -7,14 +7,16 @@ value, so it only finds the stations now and then. Each poll asks for their valu
 import asyncio
 import math
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Awaitable, Callable, Iterator, Mapping
+from contextlib import suppress
+from functools import partial
 from typing import Any, NamedTuple
 
 from airfare.telemetry.readings import MOST_STATIONS, Peer, Reading, Unreadable, address_in, positive, read_credentials
 from airfare.telemetry.settings import Make, PolledRadio
 
 PORT = 161
-ANSWER_S = 2.0
+ANSWER_S, TRIES = 1.5, 4  # A full link loses datagrams, and that is when its figure matters.
 WALK_EVERY_S = 60.0
 VALUES_AT_ONCE = 12  # The answer then fits the 484 bytes that every agent must be able to send.
 UBIQUITI = "1.3.6.1.4.1.41112.1"
@@ -72,7 +74,7 @@ class SnmpSource:
         if time.monotonic() < self._walked_at + WALK_EVERY_S:
             values: dict[str, object] = {}
             for first in range(0, len(self._oids), VALUES_AT_ONCE):
-                values |= await self._session.get_many(self._oids[first : first + VALUES_AT_ONCE])
+                values |= await _retried(partial(self._session.get_many, self._oids[first : first + VALUES_AT_ONCE]))
             if len(values) == len(self._oids):
                 return values
         await self._connect()
@@ -96,10 +98,11 @@ class SnmpSource:
 
     async def _walk(self, column: str) -> dict[str, object]:
         values: dict[str, object] = {}
-        async for oid, value in self._session.getnext(f"{UBIQUITI}.{column}"):
-            if oid in values or len(values) == MOST_STATIONS:
+        rows = self._session.getnext(f"{UBIQUITI}.{column}")
+        while len(values) < MOST_STATIONS and (row := await _retried(lambda: anext(rows, None))):
+            if row[0] in values:
                 break
-            values[oid] = value
+            values[row[0]] = row[1]
         return values
 
     def _reading(self, values: Mapping[str, object]) -> Reading:
@@ -120,3 +123,10 @@ class SnmpSource:
         airtime, mhz = (next(iter(rows(column).values()), None) for column in (model.airtime, model.mhz))
         mhz = mhz if isinstance(mhz, int) and mhz > 0 else None
         return Reading(tuple(peers()), positive(airtime, 0.001), mhz, tuple(rows(model.pulse).values()))
+
+
+async def _retried(ask: Callable[[], Awaitable[Any]]) -> Any:
+    for _ in range(TRIES - 1):
+        with suppress(TimeoutError):
+            return await ask()
+    return await ask()
