@@ -26,7 +26,7 @@ A block holds each figure as a mean in 16 bits, column by column, compressed wit
 - **Days are stored too.** A year's ranking from hours would unpack 460,000 blocks, against 19,000.
 - **Old periods go by count.** A gateway with no clock battery can boot in any year, and expiry by age would then erase everything.
 - **Loss is that of the probes.** I first meant to use what a household was offered less what it got. But offloaded packets are split between the two counters, and their extra headers add 4%, which is more than any loss worth showing. Drops in a shaper's own queue are also no sign of trouble.
-- **The gain from doubling** takes the link's own price out of what its households pay, and reads their new share from the curve. It is limited to the capacity itself, and to the room on the links before it. It is an upper limit, and has not been checked against a link that was really doubled.
+- **The gain from doubling** takes the link's own price out of what its households pay, and reads their new share from the curve. It is limited to the capacity itself, and to the room on the links before it. In the fluid model it is within 2.5 Mbps of what doubling a sector of 18 Mbps gives, under towers of 20, 26 and 100.
 
 ## Results
 

@@ -2,7 +2,7 @@
 
 import time
 from datetime import datetime
-from statistics import fmean
+from statistics import median
 from typing import TYPE_CHECKING, Annotated
 
 import msgspec
@@ -11,7 +11,7 @@ import typer
 from airfare.calls import HOME, AsJson, Home, Token, call, fail
 from airfare.cli.times import EXAMPLES, parse_time, span_words
 from airfare.history.settings import DAY, HOUR
-from airfare.model.history import Period, Series, Sufferer, Use, Worst
+from airfare.model.history import OWN_RADIO, Period, Series, Sufferer, Use, Worst
 from airfare.model.words import duration_words, rate_words
 
 if TYPE_CHECKING:
@@ -101,7 +101,7 @@ def _household_words(household: Series, link: Series | None) -> list[str]:
 
 def _held_words(period: Period) -> str:
     use, uploads = period.worse, " in its uploads" * (period.worse is period.up)
-    by = f", by the link {use.limited_by}" if use.limited_by else ""
+    by = f", by {'the link ' * (use.limited_by != OWN_RADIO)}{use.limited_by}" if use.limited_by else ""
     return f"for {duration_words(use.congested_s)}{uploads}, at a share of {rate_words(use.congested_kbps or 0)}{by}"
 
 
@@ -131,12 +131,18 @@ def _worst_spell_words(link: Series, since: float, seconds: float, *, upward: bo
     if not full:
         return ""
     worst = min(full, key=lambda each: kbps(each) / max(use(each).households, 1))
-    usual_kbps = max(max(use(each).limit_kbps or 0, kbps(each)) for each in link.periods)
-    has_faded = kbps(worst) < FADED * usual_kbps
-    spell = link.spell_around(worst, lambda each: is_full(each) and (kbps(each) < FADED * usual_kbps) == has_faded)
-    carried = rate_words(fmean(map(kbps, spell), [use(each).congested_s for each in spell]))
-    capacity = f"faded from {rate_words(usual_kbps)} to {carried}" if has_faded else f"a capacity of {carried}"
-    return f"{span_words(spell[0].at, spell[-1].at + link.span_s)}, when it had {capacity}"
+    usual_kbps = max(use(each).limit_kbps or 0 for each in link.periods)
+
+    def has_faded(period: Period) -> bool:
+        return (use(period).limit_kbps or usual_kbps) < FADED * usual_kbps
+
+    spell = link.spell_around(worst, lambda each: is_full(each) and has_faded(each) == has_faded(worst))
+    if has_faded(worst):
+        faded_kbps = median(use(each).limit_kbps or 0 for each in spell)
+        state = f"had faded from {rate_words(usual_kbps)} to {rate_words(faded_kbps)}"
+    else:
+        state = f"carried {rate_words(median(map(kbps, spell)))}" + " for those that it held back" * (not usual_kbps)
+    return f"{span_words(spell[0].at, spell[-1].at + link.span_s)}, when it {state}"
 
 
 def _gain_words(use: Use, seconds: float) -> str:

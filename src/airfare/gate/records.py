@@ -1,7 +1,7 @@
 """Turns what the gate measures into the history's figures. Nothing here does any I/O."""
 
 import math
-from collections import deque
+from collections import defaultdict, deque
 from typing import NamedTuple
 
 from airfare.gate.delays import Witness
@@ -13,7 +13,7 @@ from airfare.gate.tree import HEADERS, Household, Link, Tree
 from airfare.history.recorder import Recorder
 from airfare.history.sums import ANSWERS, CALLS_S, DOWNLOADS_S, LOSSES, TRIPS_S, VIEWERS_S, WAYS, Figure, Subject, Sums
 from airfare.model.gate import FULL
-from airfare.model.history import Kind
+from airfare.model.history import OWN_RADIO, Kind
 
 SAMPLE_S = 2.0
 SATURATED = 0.9  # of a link's capacity, or of a household's plan
@@ -31,6 +31,12 @@ class _Bottleneck(NamedTuple):
     price: float
     depth: int  # Of two links with one price, the further is named.
     name: str
+
+
+class _Hold(NamedTuple):
+    name: str  # of the link that holds a household back
+    share_kbps: float
+    is_between_relays: bool = False
 
 
 class _Probing:
@@ -86,9 +92,10 @@ class Records:
             each.answers, each.losses, each.trips_s = 0, 0, 0.0
 
     def _record(self, seconds: float) -> None:
-        links = {link: self._link_sums(link) for link in self._tree.links}
+        links = {link: self._link_sums(link.hop.name) for link in self._tree.links}
         bottlenecks = [_bottlenecks(self._tree.links, direction) for direction in Direction]
         mbit = {link: [0.0, 0.0] for link in links}
+        hops: dict[tuple[str, int], list[Share]] = defaultdict(list)
         for household, (number, before) in self._words.items():
             if household.words is before or household.number != number or household.link not in links:
                 continue
@@ -97,7 +104,15 @@ class Records:
             for direction, share in enumerate(household.shares):
                 crossed_mbit = (household.words[CROSSED[direction]] - before[CROSSED[direction]]) / 125 * PAYLOAD_MBIT
                 mbit[link][direction] += crossed_mbit
-                _add_share(sums, WAYS[direction], share, bottlenecks[direction][link], crossed_mbit, seconds)
+                way, plan_kbps = WAYS[direction], HEADERS * (listed.ceiling(uploads=bool(direction)) or math.inf)
+                sums.figures[way + _MBIT] += crossed_mbit
+                if plan_kbps < math.inf:
+                    _add_plan(sums, way, plan_kbps, share.use_kbps, seconds)
+                is_under_plan = share.is_busy and share.use_kbps < SATURATED * plan_kbps
+                if is_under_plan and (hold := _hold_on(share, bottlenecks[direction][link])):
+                    self._add_hold(sums, way, hold, seconds)
+                    if hold.is_between_relays:
+                        hops[hold.name, way].append(share)
             _add_activity(links[link], household.shares[Direction.DOWN], seconds)
             if probing := self._probing.get(link.router or household.witness):
                 probing.add_to(sums)
@@ -106,31 +121,44 @@ class Records:
                 _add_group(links[link], WAYS[direction], group, self._tree.curves, mbit[link][direction], seconds)
                 if link.parent:
                     mbit[link.parent][direction] += mbit[link][direction]
+        for (name, way), shares in hops.items():
+            _add_hop(self._link_sums(name), way, shares, self._tree.curves, seconds)
         for probing in self._probing.values():
             if probing.link in links:
                 probing.add_to(links[probing.link])
 
-    def _link_sums(self, link: Link) -> Sums:
-        return self._recorder.sums(Subject(Kind.LINK, link.hop.name), link.hop.name)
+    def _add_hold(self, sums: Sums, way: int, hold: _Hold, seconds: float) -> None:
+        self._link_sums(hold.name)  # A cause must be a subject.
+        sums.figures[way + _CONGESTED_S] += seconds
+        sums.figures[way + _CONGESTED_MBIT] += hold.share_kbps * PAYLOAD_MBIT * seconds
+        sums.causes[way, hold.name] = sums.causes.get((way, hold.name), 0) + seconds
+
+    def _link_sums(self, name: str) -> Sums:
+        return self._recorder.sums(Subject(Kind.LINK, name), name)
 
 
 def is_full(group: Group) -> bool:
     """A link with a price counts as full sooner, since its load leaves out what is sent beyond the shares."""
-    return group.load.kbps + group.all_streams_kbps >= (FULL if group.price else SATURATED) * group.capacity.kbps
+    return group.load.kbps + group.all_streams_kbps >= (FULL if group.price else SATURATED) * _room_kbps(group)
+
+
+def _room_kbps(group: Group) -> float:
+    """Its capacity, less the airtime that slow stations and other links on its channel take."""
+    return group.part * group.capacity.kbps
 
 
 def doubling_gain_kbps(group: Group, curves: Curves) -> float:
     """At best its price falls to nothing. The other prices on its households' paths still hold them back then, and so
     does the room that is left on the links before it. It assumes that those households would take all that they got.
     """
-    load, gain_kbps = group.load, group.capacity.kbps
+    load, gain_kbps = group.load, _room_kbps(group)
     paid = load.paid / load.held_kbps if load.held_kbps else group.path_price
     if paid > group.price:
         gain_kbps = min(gain_kbps, load.kbps * (curves.film_kbps(paid - group.price) / curves.film_kbps(paid) - 1))
     cost, nearer = group.cost, group.parent
     while nearer:
-        room_kbps = nearer.capacity.kbps - nearer.load.kbps - nearer.all_streams_kbps
-        gain_kbps = min(gain_kbps, max(room_kbps, 0) / cost)
+        free_kbps = _room_kbps(nearer) - nearer.load.kbps - nearer.all_streams_kbps
+        gain_kbps = min(gain_kbps, max(free_kbps, 0) / cost)
         cost, nearer = cost * nearer.cost, nearer.parent
     return gain_kbps
 
@@ -145,20 +173,37 @@ def _bottlenecks(links: list[Link], direction: Direction) -> dict[Link, _Bottlen
     return found
 
 
-def _add_share(sums: Sums, way: int, share: Share, bottleneck: _Bottleneck | None, mbit: float, seconds: float) -> None:
-    figures = sums.figures
-    figures[way + _MBIT] += mbit
-    if share.ceiling_kbps < math.inf:
-        figures[way + _LIMITED_S] += seconds
-        figures[way + _LIMIT_MBIT] += share.ceiling_kbps * PAYLOAD_MBIT * seconds
+def _add_plan(sums: Sums, way: int, plan_kbps: float, use_kbps: float, seconds: float) -> None:
+    sums.figures[way + _LIMITED_S] += seconds
+    sums.figures[way + _LIMIT_MBIT] += plan_kbps * PAYLOAD_MBIT * seconds
+    sums.figures[way + _AT_PLAN_S] += seconds * (use_kbps >= SATURATED * plan_kbps)
+
+
+def _hold_on(share: Share, bottleneck: _Bottleneck | None) -> _Hold | None:
+    """What holds back a busy household that is under its plan. Any lower ceiling is then its own radio's."""
     if share.use_kbps >= SATURATED * share.ceiling_kbps:
-        figures[way + _AT_PLAN_S] += seconds
-    elif bottleneck and share.is_busy:
-        share_kbps = min(share.kbps, share.weight * share.group.equal_kbps)
-        if share.use_kbps >= HELD * share_kbps:
-            figures[way + _CONGESTED_S] += seconds
-            figures[way + _CONGESTED_MBIT] += share_kbps * PAYLOAD_MBIT * seconds
-            sums.causes[way, bottleneck.name] = sums.causes.get((way, bottleneck.name), 0) + seconds
+        return _Hold(OWN_RADIO, share.ceiling_kbps)
+    holds = []
+    if bottleneck:
+        holds.append(_Hold(bottleneck.name, min(share.kbps, share.weight * share.group.equal_kbps)))
+    if hop := share.quoted.bottleneck:
+        equal_kbps = HEADERS * share.weight * share.quoted.equal_kbps
+        holds.append(_Hold(" > ".join(hop), min(share.most_kbps, equal_kbps), is_between_relays=True))
+    tightest = min(holds, key=lambda each: each.share_kbps, default=None)
+    return tightest if tightest and share.use_kbps >= HELD * tightest.share_kbps else None
+
+
+def _add_hop(sums: Sums, way: int, shares: list[Share], curves: Curves, seconds: float) -> None:
+    """Of a hop between relays, the gate knows only what its own households got while that held them back."""
+    figures = sums.figures
+    figures[way + _CONGESTED_S] += seconds
+    for share in shares:
+        path, mbit = share.quoted, share.use_kbps * PAYLOAD_MBIT * seconds
+        growth = curves.film_kbps(max(path.price - path.dearest, 0)) / curves.film_kbps(path.price)
+        figures[way + _MBIT] += mbit
+        figures[way + _CONGESTED_MBIT] += mbit
+        figures[way + _HOUSEHOLD_S] += seconds
+        figures[way + _GAIN_MBIT] += mbit * min(growth - 1, 1)
 
 
 def _add_activity(sums: Sums, share: Share, seconds: float) -> None:
@@ -176,6 +221,6 @@ def _add_group(sums: Sums, way: int, group: Group, curves: Curves, mbit: float, 
         figures[way + _LIMIT_MBIT] += capacity_mbit
     if is_full(group):
         figures[way + _CONGESTED_S] += seconds
-        figures[way + _CONGESTED_MBIT] += capacity_mbit
+        figures[way + _CONGESTED_MBIT] += group.part * capacity_mbit
         figures[way + _HOUSEHOLD_S] += group.weights * seconds
         figures[way + _GAIN_MBIT] += doubling_gain_kbps(group, curves) * PAYLOAD_MBIT * seconds

@@ -6,6 +6,8 @@ from itertools import takewhile
 
 from msgspec import Struct
 
+OWN_RADIO = "its own radio"  # in place of the name of a link that held a household back
+
 
 class Kind(StrEnum):
     LINK = "link"
@@ -18,7 +20,7 @@ class Use(Struct, frozen=True, omit_defaults=True):
     kbps: float = 0
     limit_kbps: float | None = None  # a link's capacity or a household's plan, over the time in which it had one
     congested_s: float = 0  # for which a link was full, or a full link held a household back
-    congested_kbps: float | None = None  # the link's capacity or the household's share in that time
+    congested_kbps: float | None = None  # what the link could carry in that time, or the household's share
     limited_by: str | None = None  # the link that held a household back for longest
     at_plan_s: float = 0  # for which a household used all of its plan
     households: float = 0  # that were busy behind a link while it was full

@@ -17,7 +17,9 @@ const choices = (key) => Object.entries(CHOICES[key]).map(([value, label]) => bu
 
 const worse = ({ down, up }) => ((up.congested_s ?? 0) > (down.congested_s ?? 0) ? up : down);
 
-const hopLink = (home, name) => name && html`<a href="${address("hop", home, name)}"><bdi>${name}</bdi></a>`;
+const OWN_RADIO = "its own radio";
+
+const hopLink = (home, name) => name === OWN_RADIO ? name : name && html`<a href="${address("hop", home, name)}"><bdi>${name}</bdi></a>`;
 
 /** One question to a gate's relay. It is asked again when the choice of days changes, or the answer is old. */
 class Question {

@@ -1,0 +1,74 @@
+"""What the gate blames for a household's rate."""
+
+import pytest
+
+from airfare.gate.records import Records
+from airfare.gate.tree import Figures
+from airfare.history.sums import Subject, Sums, period_of
+from airfare.model.history import OWN_RADIO, Kind
+from airfare.model.quotes import PathPrice
+from airfare.model.tree import StatedLink
+from tests.gate.towers import Towers
+
+
+class Evening(Towers):
+    """It is its own recorder."""
+
+    def __init__(self, *links):
+        super().__init__(*links)
+        self._sums, self._seconds = {}, 0
+
+    def advance(self, _, seconds):
+        self._seconds += seconds
+
+    def sums(self, subject, name):
+        return self._sums.setdefault(subject, Sums(name))
+
+    def record(self):
+        self.run(20)
+        records = Records(self.tree, self)
+        for _ in range(41):
+            self.run(0.5)
+            records.sample(self.now, self.now)
+
+    def use(self, subject):
+        is_link = isinstance(subject, str)
+        sums = self._sums[
+            Subject(Kind.LINK, subject) if is_link else Subject(Kind.HOUSEHOLD, subject.listed.prefixes[0])
+        ]
+        return period_of(0, self._seconds, sums.figures, sums.causes, str).down
+
+
+def test_each_household_is_told_its_own_limit():
+    evening = Evening(StatedLink("north", mbps=12), StatedLink("south", mbps=100), StatedLink("east"))
+    [crowded, *_], [light] = evening.add("north", 4), evening.add("north", kbps=300)
+    [planned], [weak], [far] = evening.add("south", ceiling_kbps=5000), evening.add("east"), evening.add("south")
+    evening.tree.tell(evening.household(weak), Figures(4000, 4000, 1000))
+    share = evening.household(far).shares[0]
+    share.quoted = PathPrice(1e-4, 1e-4, 3000, 1e-4, ("mill", "ford"))
+    share.quoted_kbps = share.quoted_download_kbps = 3000
+    evening.record()
+    causes = [evening.use(each).limited_by for each in (crowded, light, planned, weak, far)]
+    assert causes == ["north", None, None, OWN_RADIO, "mill > ford"]
+    assert [evening.use(each).at_plan_s > 10 for each in (planned, weak)] == [True, False]
+    assert evening.use("mill > ford").congested_s > 10 and evening.use("south").congested_s == 0
+
+
+def test_a_sector_whose_airtime_a_slow_station_fills_is_full_at_half_its_rate():
+    evening = Evening(StatedLink("north", mbps=100))
+    slow, quick = evening.add("north", 2)
+    evening.tree.tell(evening.household(slow), Figures(4000, 4000, 1000))
+    evening.record()
+    assert evening.use(quick).limited_by == "north" and 45_000 < evening.use("north").congested_kbps < 60_000
+
+
+@pytest.mark.parametrize("tower_mbps", [100, 26, 20])
+def test_the_gain_from_doubling_a_sector_is_near_what_doubling_it_gives(tower_mbps):
+    def evening_with(mbps):
+        evening = Evening(StatedLink("tower", mbps=tower_mbps), StatedLink("north", mbps=mbps, parent="tower"))
+        evening.add("north", 6)
+        evening.record()
+        return evening.use("north")
+
+    before, after = evening_with(18), evening_with(36)
+    assert before.gain_kbps == pytest.approx(after.kbps - before.kbps, abs=2500)
