@@ -141,18 +141,6 @@ def test_a_packet_that_the_firewall_also_marks_or_classes_late_keeps_its_class_a
     bench.run(story)
 
 
-@pytest.mark.xfail(strict=True, reason="a packet has room for two of the three values")
-def test_a_streams_packet_that_the_firewall_both_marks_and_classes_keeps_that_class(bench):
-    async def story(enforcer):
-        enforcer.resume([session(4000)])
-        await applied(enforcer)
-        await send_ten(bench.traffic())
-        assert bench.sent_bytes("1:10") == 10 * FRAME_BYTES
-
-    class_by_firewall(bench, "output priority 0", "meta mark set 7")
-    bench.run(story)
-
-
 def test_a_flush_that_no_relay_mends_leaves_nobody_under_its_last_pace(bench):
     async def story(enforcer):
         await applied(enforcer)

@@ -47,6 +47,10 @@ DEAD_ENDS = {
         "cannot tell an address on the internet from one of the mesh that is cut off "
         "(list the mesh's public prefixes in its `radio.mesh_prefixes`, or give `[]` if there are none)"
     ),
+    DeadEnd.UNSHAPED: (
+        "cannot shape the stream's packets, as under flow offloading "
+        "(its log says why, and with `observe_only = true` it passes streams on unshaped)"
+    ),
     DeadEnd.LOOKING: "is still finding out where the route leads",
     DeadEnd.MULTIPATH: (
         "cannot tell which of several routes the packets will take (multipath, source-specific, or see `ip rule`)"

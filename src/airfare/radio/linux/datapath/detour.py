@@ -14,6 +14,7 @@ An operator who saves the firewall saves that rule too, and may load it when the
 gives the device's index, which `nft` need not look up, and it diverts only while the relay renews a lease.
 """
 
+import logging
 import os
 import re
 import socket
@@ -29,6 +30,8 @@ from airfare.radio.linux.datapath.table import LEASE_MS, Table
 from airfare.radio.linux.ebpf import EXIT, Helper, Register, call, compute, jump_if, load
 from airfare.radio.linux.kernel import primary_name
 from airfare.radio.linux.netlink import CREATE, EXCLUSIVE, Request, attribute, text, u32
+
+log = logging.getLogger(__name__)
 
 LEASE = "lease"
 
@@ -46,16 +49,17 @@ class Detour:
         self.device, self.entrance = f"af_{_suffix(interface)}", entrance_of(interface)
         self._interface, self._channel = interface, channel
         self._table = Table(f"netdev {self.device}")
+        self._needs_entrance = True  # Without eBPF no gate can run, and packets go straight to our device.
 
     async def lay(self) -> None:
         await add_ifb(self._channel, self.device)
 
     async def divert(self) -> None:
-        if not await self._has_entrance():
+        if self._needs_entrance and not await self._has_entrance():
             await self._table.remove()
             await self._lay_entrance()
         hook = f'egress device "{primary_name(self._interface)}" priority 0'
-        chains = {"detour": Chain([diverting(self.entrance)], hook)}
+        chains = {"detour": Chain([diverting(self.entrance if self._needs_entrance else self.device)], hook)}
         await self._table.apply(Ruleset(chains, {LEASE: lease_of([self._interface])}))
         if self._table.failing:
             raise OSError(self._table.complaint)
@@ -74,7 +78,9 @@ class Detour:
     async def in_use(self) -> bool:
         """A chain can outlive its interface, and is then hooked to none."""
         is_hooked = await self._table.is_hooked_to("detour", primary_name(self._interface))
-        has_devices = await is_up(self._channel, self.device) and await self._has_entrance()
+        has_devices = await is_up(self._channel, self.device) and (
+            not self._needs_entrance or await self._has_entrance()
+        )
         return is_hooked and has_devices and not await self._table.has_other_rules()
 
     async def remove(self) -> None:
@@ -91,10 +97,16 @@ class Detour:
 
     async def _lay_entrance(self) -> None:
         await remove_device(self._channel, self.entrance)
-        await add_ifb(self._channel, self.entrance)
         ours, device = Requests(index_of(self.entrance), _ENTRANCE_MAJOR), index_of(self.device)
-        program = ebpf.load_classifier(_passing_on(device, socket.if_nametoindex(self._interface)))
+        passing_on = _passing_on(device, socket.if_nametoindex(self._interface))
         try:
+            program = ebpf.load_classifier(passing_on)
+        except OSError as error:
+            log.info("no gate can shape on %s, since this relay cannot load eBPF: %s", self._interface, error)
+            self._needs_entrance = False
+            return
+        try:
+            await add_ifb(self._channel, self.entrance)
             requests = [ours.add_root(0), ours.divert_all(device), ours.add_hooks(), ours.steer(program)]
             answers = await self._channel.change(lambda netlink: netlink.each(requests))
         finally:

@@ -113,6 +113,9 @@ class Requests:
         """A `clsact`. The kernel refuses it if the device has one, or has an `ingress` queue."""
         return Request(_NEW_QDISC, CREATE | EXCLUSIVE, self._about(0xFFFF_0000, _HOOKS) + text(_KIND, "clsact"))
 
+    def get_root(self) -> Request:
+        return Request(_GET_QDISC, ECHO, self._about(0, _ROOT))
+
     def get_hooks(self) -> Request:
         return Request(_GET_QDISC, ECHO, self._about(0, _HOOKS))
 

@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import logging
+import math
 import socket
+import time
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from functools import partial
 
@@ -12,6 +14,7 @@ from msgspec import Struct
 from airfare.radio.frames import NETWORK_CONTROL
 from airfare.radio.linux import bpf, nl80211
 from airfare.radio.linux.datapath import htb
+from airfare.radio.linux.datapath.bypass import Bypass, Reading, queued_and_sent
 from airfare.radio.linux.datapath.channel import Channel
 from airfare.radio.linux.datapath.detour import Detour, is_up
 from airfare.radio.linux.datapath.htb import Counts, FairQueue, HtbClass, Qdisc, Requests
@@ -41,6 +44,13 @@ def qdiscs(netlink: Netlink, device: str) -> list[Qdisc]:
     requests = Requests(socket.if_nametoindex(device))
     kind, _, question = requests.list_qdiscs()
     return [qdisc for reply in netlink.stream(kind, question) if (qdisc := requests.parse_qdisc(reply))]
+
+
+def index_of_interface(name: str) -> int | None:
+    try:
+        return socket.if_nametoindex(name)
+    except OSError:
+        return None
 
 
 def hooks_kind(netlink: Netlink, index: int) -> str | None:
@@ -76,12 +86,23 @@ class Queue:
         self._complaint = ""
         self._control_bytes = 0  # as of the last check
         self._is_blind = False  # Packets leave, but none is put in the class that the rules should give it.
+        self._bypass = Bypass()
+        self._index: int | None = None  # of the interface, when it was last looked at
         self._is_detoured = self._doubts_detour = False
         self._needs_building = True
 
     @property
     def working(self) -> bool:
-        return self._held is not None and not (self._refused or self._is_blind)
+        return self._held is not None and not (self._refused or self._is_blind or self.is_bypassed)
+
+    @property
+    def has_failed(self) -> bool:
+        """Whether it could not be built."""
+        return bool(self._complaint)
+
+    @property
+    def is_bypassed(self) -> bool:
+        return time.monotonic() < self._bypass.until
 
     @property
     def is_detoured(self) -> bool:
@@ -99,6 +120,7 @@ class Queue:
 
     async def adopt(self) -> None:
         """Takes over the classes that a crash has left. Those that the tree lacks go on shaping until `apply`."""
+        self._index = index_of_interface(self.interface)
         for device in self.interface, self._detour.device:
             with contextlib.suppress(OSError):
                 if await self._adopt(device):
@@ -133,10 +155,10 @@ class Queue:
                 log.error("grants are not enforced on %s: %s", self.interface, error)
             self._held, self._complaint, self._needs_building = None, str(error), False
 
-    async def check(self, *, has_rules: bool) -> None:
+    async def check(self, rules_held_since: float = math.inf) -> None:
         """Has the next `apply` put back classes that have vanished, or try again where it failed.
 
-        If the rules are loaded, it also finds out whether they see this interface's packets.
+        If the rules are in force, it also finds out whether they see this interface's packets.
         """
         self._overdue |= self._refused
         if (held := self._held) is None:
@@ -149,8 +171,16 @@ class Queue:
                 self._note_removal(held)
                 return
             await self._check_classes(held)
-            if has_rules:
+            if rules_held_since < math.inf:
+                await self._check_bypass(counts[self._landmarks.open].bytes, rules_held_since)
                 await self._check_sight(counts)
+
+    def note_news_of_devices(self) -> bool:
+        """Returns whether the interface has been made anew, in which case the next `apply` builds the queue."""
+        before, self._index = self._index, index_of_interface(self.interface)
+        is_new = self._index not in (None, before)
+        self._needs_building |= is_new
+        return is_new
 
     def note_firewall_change(self) -> None:
         """The next `apply` then puts the detour's rule right."""
@@ -187,6 +217,14 @@ class Queue:
             held.doubt(number)
         self._overdue.update(numbers)
 
+    async def _check_bypass(self, unclassed: int, rules_held_since: float) -> None:
+        totals = await self._channel.read(partial(queued_and_sent, self.interface))
+        was_bypassed = self.is_bypassed
+        self._bypass.note(Reading(time.monotonic(), unclassed, *totals), rules_held_since)
+        if self.is_bypassed and not was_bypassed:
+            advice = "turn flow offloading off, and restart the relay"
+            log.error("grants are not enforced on %s, since packets go round the rules: %s", self.interface, advice)
+
     async def _check_sight(self, before: dict[int, Counts]) -> None:
         """Beacons usually show it, and else a probe does. An interface that sends nothing has nothing to shape."""
         control, after, is_blind = self._landmarks.control, before, False
@@ -218,7 +256,7 @@ class Queue:
         return True
 
     async def _build(self) -> None:
-        self._held, self._refused, self._counts = None, set(), {}
+        self._held, self._refused, self._counts, self._index = None, set(), {}, index_of_interface(self.interface)
         await self.remove()
         found = await self._channel.change(lambda netlink: qdiscs(netlink, self.interface))
         if other := foreign(found) or await _early_wifi_queue(self.interface, found):

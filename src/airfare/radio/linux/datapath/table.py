@@ -6,6 +6,8 @@ sets' elements, readings and checks.
 
 import contextlib
 import logging
+import math
+import time
 from collections.abc import Iterable, Mapping, Sequence
 from functools import partial
 
@@ -73,6 +75,8 @@ class Table:
     def __init__(self, name: str, channel: Channel | None = None) -> None:
         """Takes its family and its name, such as "inet airfare". Tables may share a netfilter channel."""
         self.complaint = ""  # why the table could not be loaded
+        self.held_since = math.inf  # It is infinite while the rules are not known to be in force.
+        self.missing_since = math.inf  # likewise, while they are not known to be missing
         self._name, self._requests = name, TableRequests(name)
         self._channel = channel or Channel(NETFILTER)
         self._loaded: Ruleset | None = None
@@ -105,6 +109,7 @@ class Table:
                 return await self._change(self._loaded, wanted)
             except (OSError, ProgramError) as error:
                 log.warning("the table %s was disturbed, and is being loaded again: %s", self._name, error)
+        self._note_missing()
         try:
             self._sets = {}
             await self._change(None, wanted)
@@ -112,6 +117,8 @@ class Table:
             if str(error) != self.complaint:
                 log.error("grants are not enforced without the table %s: %s", self._name, error)
             self._loaded, self.complaint = None, str(error)
+        else:
+            self.held_since, self.missing_since = time.monotonic(), math.inf
 
     async def would_load(self, wanted: Ruleset) -> bool:
         """Whether the kernel would take these rules beside those that they inherit."""
@@ -130,6 +137,12 @@ class Table:
             self._needs_repair |= is_settled and found < sum(len(chain.rules) for chain in loaded.chains.values())
             is_disturbed = await self.has_other_rules() or await self._lacks_elements(loaded)
             self._needs_repair |= is_disturbed and is_settled and loads == self._loads
+        if self._needs_repair:
+            self._note_missing()
+
+    def _note_missing(self) -> None:
+        if self.is_loaded:  # A first load replaces no rule that it knows of.
+            self.held_since, self.missing_since = math.inf, min(self.missing_since, time.monotonic())
 
     async def has_other_rules(self) -> bool:
         """Whether another program has removed, changed or reloaded them. Raises OSError."""

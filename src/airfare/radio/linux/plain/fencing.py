@@ -21,7 +21,7 @@ from airfare.protocol.ports import Crossing
 from airfare.radio.linux.datapath.channel import Channel
 from airfare.radio.linux.datapath.detour import LEASE, add_ifb, diverting, is_up, lease_of, remove_device
 from airfare.radio.linux.datapath.elements import Element
-from airfare.radio.linux.datapath.queue import Queue
+from airfare.radio.linux.datapath.queue import Queue, index_of_interface
 from airfare.radio.linux.datapath.ruleset import Chain, NamedSet, Ruleset, first_bytes
 from airfare.radio.linux.datapath.table import Table
 from airfare.radio.linux.kernel import Address, primary_name
@@ -144,7 +144,7 @@ class Fencing:
         self._has_failed = False
         await self.check_rules()
         for name, fence in list(self._fences.items()):
-            await fence.queue.check(has_rules=False)
+            await fence.queue.check()
             if not await is_up(self._channel, fence.device) and name in self._fences:
                 await self._table.remove()
                 await remove_device(self._channel, fence.device)
@@ -168,7 +168,7 @@ class Fencing:
                 await remove_device(self._channel, device)
 
     def _choose_metered(self, orders: Mapping[str, FenceOrder]) -> None:
-        detoured = {_index(name) for name, queue in self._queues.items() if queue.is_detoured}
+        detoured = {index_of_interface(name) for name, queue in self._queues.items() if queue.is_detoured}
         fences = (each for name, each in self._fences.items() if orders[name].interface in detoured)
         self.metered[:] = *self._queues.values(), *(each.queue for each in fences)
 
@@ -217,7 +217,7 @@ def _fencing_rules(
             f"{to} vmap @stated{version}",
         ]
     for interface in interfaces:
-        if index := _index(interface):  # An interface that is made anew needs a new chain.
+        if index := index_of_interface(interface):  # An interface that is made anew needs a new chain.
             chains[f"leaving{index}"] = Chain(leaving, f'egress device "{primary_name(interface)}" priority -1')
     return Ruleset(chains, sets)
 
@@ -225,13 +225,6 @@ def _fencing_rules(
 def _verdicts(version: int, keys: Mapping[str, Iterable[str]]) -> dict[str, str]:
     verdicts = {name: f"goto {_chain(name)}" for name in keys}
     return {key: verdicts[name] for name, its in keys.items() for key in its if (":" in key) == (version == 6)}
-
-
-def _index(device: str) -> int | None:
-    try:
-        return socket.if_nametoindex(device)
-    except OSError:
-        return None
 
 
 def _chain(link: str) -> str:

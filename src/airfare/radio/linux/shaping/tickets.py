@@ -1,7 +1,7 @@
 """A ticket says whose a packet with no class of its own is, so that `lanes` can give each household its own queue.
 
 It is a hash of the household's address, and stands in the packet's priority until a lane takes its place. A ticket
-that is never exchanged is no class that HTB knows, and its packet goes in the default class.
+that is never exchanged is no class that HTB knows, and its packet goes in the class that has no limit.
 """
 
 from airfare.radio.linux.datapath.programs import braced
