@@ -2,7 +2,7 @@
 
     python -m benchmarks.evening                  # 3,000 streams and 40 arrivals a second, on emulated radios
     python -m benchmarks.evening --linux          # with the Linux radio and enforcer
-    python -m benchmarks.evening --age 100 gateway_crash four_hubs_off
+    python -m benchmarks.evening --history 22000 --age 45 gateway_crash    # as many stops, in far less time
 
 It needs root, nft, five cores and 20 minutes. By then the gateway remembers ten minutes of stops, and is forgetting
 older ones. Villages differ in size by Zipf's law, and a few viewers stay far longer than most. All base layers fit.
@@ -45,6 +45,7 @@ MOST_MB = 250
 STAY_SPREAD = 1.0  # of the logarithm of a viewer's stay
 KICK_OFF = 3  # the first viewers arrive this many times as fast
 CAPPING = 0.3  # the share of viewers who cap their stream
+HISTORY_AT_ONCE = 500
 STALL_S = 3  # a stall may be reported this long after its route has broken
 
 
@@ -76,6 +77,20 @@ class Evening:
                 (village,) = random.choices(range(len(self._mesh.layout.mbps)), self._mesh.layout.mbps)
                 stay_s = random.lognormvariate(math.log(mean_stay_s) - STAY_SPREAD**2 / 2, STAY_SPREAD)
                 viewers.create_task(self._watch(number, village, stay_s))
+
+    async def start_and_stop(self, count: int) -> None:
+        """Gives the gateway so many stops to remember, as fast as it takes them. Their waits are not judged."""
+
+        async def one_after_another() -> None:
+            for number in numbers:
+                to, match = self._mesh.viewer(number % len(self._mesh.layout.mbps), number)
+                stream = Stream(f"earlier-{number}", to, self._random.choice(self._ladders), time.time(), match=match)
+                async with Sender(self._client, stream.name) as sender:
+                    await sender.start(stream, new_name=True)
+                    await sender.stop()
+
+        numbers = iter(range(count))
+        await asyncio.gather(*(one_after_another() for _ in range(HISTORY_AT_ONCE)))
 
     async def check_the_listing(self) -> None:
         watching, stopped = set(self.watching), set(self._stopped)
@@ -156,6 +171,7 @@ async def play(options: argparse.Namespace, mesh: Villages) -> bool:
                 await asyncio.sleep(0.2)
         await asyncio.sleep(WARM_UP_S)
         evening, faults = Evening(client, mesh, Random(options.seed)), Faults(mesh, Random(options.seed))
+        await evening.start_and_stop(options.history)
         background = mesh.fade(), evening.arrive(options.streams, options.rate)
         running = list(map(tasks.create_task, background))
         await asyncio.sleep(options.age)
@@ -178,6 +194,7 @@ def parse_options() -> argparse.Namespace:
     option("--linux", action="store_true", help="use network namespaces, whose links have no delay")
     option("--streams", type=int, default=3000, help="at once, on average")
     option("--rate", type=float, default=40, help="arrivals a second")
+    option("--history", type=int, default=0, help="streams that start and stop at once, before the evening")
     option("--age", type=float, default=660, help="seconds before the first fault")
     option("--after", type=float, default=25, help="seconds from the end of one fault to the next")
     option("--villages", type=int, default=8, help="`four_hubs_off` needs four")
