@@ -40,6 +40,21 @@ def test_a_subscription_begins_with_its_refresh_and_a_slow_reader_gets_only_the_
     asyncio.run(story())
 
 
+def test_a_subscription_moves_with_a_renamed_stream_and_gets_nothing_of_the_one_that_has_its_old_name():
+    async def story():
+        followers = Followers(Ages(), lambda _: None)
+        with followers.connected() as mailbox:
+            subscription = followers.join(mailbox, 7, "news")
+            followers.tell(Grant("news", (9, 9), State.ACTIVE, receipt="the other's"))
+            followers.begin(subscription, Reply(Result.OK, renamed := grant(2, stream="news+1")))
+            followers.tell(Grant("news", (9, 10), State.STOPPED))
+            assert (await mailbox.next()).grants == {7: renamed}
+            followers.tell(later := grant(3, stream="news+1"))
+            assert ((await mailbox.next()).grants, "news" in followers) == ({7: later}, False)
+
+    asyncio.run(story())
+
+
 def test_a_sign_of_life_tells_of_every_suspicion_and_a_grant_only_of_its_own():
     async def story():
         followers = Followers(Ages(news=0.25, sport=0.5), lambda _: None)
