@@ -14,6 +14,7 @@ import pytest
 from airfare.client import Client, send
 from airfare.model.stream import QUIET_S, Result, State, Stream
 from tests.daemon.rooftops import chain, wait_for
+from tests.outside.mesh import pass_for_an_image
 
 pytestmark = pytest.mark.realtime
 
@@ -31,6 +32,8 @@ class Mesh:
             each.stop()
         for file, content in (image or {}).items():
             file.write_bytes(content)
+        if image:
+            pass_for_an_image(self.home.folder / "disk")
         self.home.start(), self.far.start()
 
     def image_of_the_disk(self):
