@@ -22,7 +22,6 @@ import pytest
 from airfare.model.marks import DEMOTED_MARKS, MARKS
 from airfare.radio.frames import NETWORK_CONTROL
 from airfare.radio.linux import nl80211
-from airfare.radio.linux.datapath.ruleset import Ruleset
 from airfare.radio.linux.datapath.table import Table
 from airfare.radio.linux.rts import RtsSwitch
 from airfare.radio.linux.shaping.demoter import TABLE, demotion
@@ -206,7 +205,7 @@ def test_upper_layers_are_background_on_a_congested_hop_and_on_no_other(chain, t
     first, middle, _ = chain
     for station, congested in (first, [first.interface]), (middle, []):
         with station.namespace.entered():
-            asyncio.run(Table(TABLE).apply(Ruleset.for_mesh([station.interface]) | demotion(congested)))
+            asyncio.run(Table(TABLE).apply(demotion((station.interface,), frozenset(congested))))
     with contextlib.closing(Monitor()) as congested_hop, contextlib.closing(Monitor()) as next_hop:
         send_every_layer(traffic)
         demoted = {mark: {BACKGROUND} for mark in DEMOTED_MARKS.values()}

@@ -20,8 +20,9 @@ from airfare.model.stream import Borrowing, Grant, Match, State, Stream
 from airfare.protocol.ports import Crossing, GroupCost, PathCosts, Thin
 from airfare.radio.frames import Frame, FrameKind
 from airfare.radio.linux import enforcer as enforcer_module
-from airfare.radio.linux.enforcer import Observer, TcEnforcer
+from airfare.radio.linux.enforcer import TcEnforcer
 from airfare.radio.linux.netlink import Netlink
+from airfare.radio.linux.observer import Observer
 from airfare.radio.linux.wire import Wire
 from airfare.radio.settings import InterfaceSettings, LinuxSettings
 from tests.radio.linux import netlink_faults as faults

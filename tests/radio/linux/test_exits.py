@@ -3,14 +3,16 @@
 import asyncio
 import re
 import time
+from random import Random
 
 import pytest
 from msgspec.structs import replace
 
 from airfare.client import Sender
-from airfare.model.stream import Borrowing, Match, Stream
+from airfare.model.stream import Borrowing, Match, State, Stream
 from airfare.radio.linux.enforcer import TcEnforcer
 from airfare.radio.linux.interface import Inlet
+from airfare.radio.linux.shaping import numbers
 from airfare.radio.settings import InterfaceSettings, LinuxSettings
 from tests.radio.linux import netlink_faults as faults
 from tests.radio.linux.roofs import LADDER, PATIENCE_S, PORT, TOP, receives_the_top, start
@@ -110,3 +112,53 @@ def test_a_stream_has_its_whole_grant_again_after_its_route_has_moved_to_another
             await receives_the_top(traffic)
 
     roofs.play("a", story)
+
+
+def wanted(grants, reaching):
+    """The rate of each running stream's class on each interface, by its port. No history has a part in it."""
+    running = (each for each in grants if each.grant.kbps)
+    return {
+        each.stream.match.destination_port: dict.fromkeys(reaching[each.grant.path[1]], round(1.06 * each.grant.kbps))
+        for each in running
+    }
+
+
+def in_the_kernel(bench):
+    rules, found = bench.here.run("nft list table inet airfare"), {}
+    listings = {name: bench.here.run(f"tc class show dev {name}") for name in ("mesh0", "mesh1")}
+    for port, number in re.findall(r"tcp \. (\d+) : (af:\w+)", rules):
+        rates = {name: re.search(rf"class htb {number} .*? rate (\d+)Kbit", each) for name, each in listings.items()}
+        found[int(port)] = {name: int(rate[1]) for name, rate in rates.items() if rate}
+        assert set(re.findall(rf'{number} \. "(\w+)"', rules)) == found[int(port)].keys()
+    return found
+
+
+def test_the_kernel_has_what_is_wanted_after_any_history_of_grants_moves_and_crashes(fork, monkeypatch):
+    random, grants, reaching = Random(0), {}, {"hub0": ["mesh0"], "hub1": ["mesh1"]}
+
+    def tell_links(enforcer):
+        enforcer.cross([], [Inlet(hub, each, bytes(6), True) for hub, names in reaching.items() for each in names])
+
+    async def story(enforcer):
+        monkeypatch.setattr(enforcer, "remove_rules", lambda: asyncio.sleep(0))  # so that it ends as in a crash
+        tell_links(enforcer)
+        enforcer.resume(list(grants.values()))
+        for _ in range(12):
+            for port in random.sample(range(PORT, PORT + 12), 4):
+                state = random.choice([State.ACTIVE] * 3 + [State.STALLED, State.STOPPED])
+                match = {"protocol": "tcp", "destination_port": port}
+                each = through(random.randrange(2), matched(str(port), random.choice([500, 1000, 2000]), **match))
+                each = replace(
+                    each, grant=replace(each.grant, state=state, kbps=each.grant.kbps * (state is State.ACTIVE))
+                )
+                enforcer.grant(each.stream, each.grant)
+                grants[port] = each
+            reaching[random.choice(list(reaching))] = random.choice([["mesh0"], ["mesh1"], ["mesh0", "mesh1"]])
+            tell_links(enforcer)
+            await applied(enforcer)
+            assert in_the_kernel(fork) == wanted(grants.values(), reaching)
+
+    monkeypatch.setattr(numbers, "FEW_CLASSES", 2)  # so that classes are reused and inherited
+    monkeypatch.setattr(numbers, "RESTING", 1)
+    for _ in range(3):
+        fork.run(story, enforcer_at_the_fork())

@@ -7,7 +7,7 @@ import contextlib
 
 import pytest
 
-from airfare.radio.linux import enforcer as module
+from airfare.radio.linux import obstacles as module
 from airfare.radio.linux.datapath.nftables import offloaded_devices
 from airfare.radio.linux.datapath.stacking import stacked_on
 from airfare.radio.linux.netlink import NETFILTER, ROUTE, Netlink, attribute, text, u32

@@ -37,6 +37,10 @@ class NamedSet(Struct, frozen=True):
         return cls(f"type {key_type};", dict.fromkeys(keys, ""))
 
     @classmethod
+    def of_interfaces(cls, names: Iterable[str]) -> Self:
+        return cls.of("ifname", (f'"{name}"' for name in names))
+
+    @classmethod
     def of_prefixes(cls, version: int, networks: Iterable[Network]) -> Self:
         prefixes = collapse_addresses(each for each in networks if each.version == version)  # type: ignore[type-var]
         return cls(f"type ipv{version}_addr; flags interval;", {str(each): "" for each in prefixes})
@@ -55,7 +59,7 @@ class Ruleset(Struct, frozen=True):
 
     @classmethod
     def for_mesh(cls, interfaces: Iterable[str]) -> Self:
-        return cls(sets={MESH.removeprefix("@"): NamedSet.of("ifname", (f'"{name}"' for name in interfaces))})
+        return cls(sets={MESH.removeprefix("@"): NamedSet.of_interfaces(interfaces)})
 
     def __or__(self, other: "Ruleset") -> "Ruleset":
         return Ruleset(self.chains | other.chains, self.sets | other.sets, self.inherited + other.inherited)

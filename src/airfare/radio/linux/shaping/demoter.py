@@ -4,7 +4,8 @@ That queue is beyond our classes, and only a packet's mark has a say there. So w
 that one hop under background marks, and the next relay gives them back their own.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
+from functools import lru_cache
 
 from airfare.model.marks import DEMOTED_MARKS
 from airfare.radio.linux.datapath.ruleset import MESH, Chain, NamedSet, Ruleset
@@ -13,13 +14,14 @@ from airfare.radio.linux.shaping.rules import HOOK_PRIORITY, either_header
 TABLE = "inet airfare_demotion"
 
 
-def demotion(congested: Iterable[str]) -> Ruleset:
+@lru_cache(maxsize=1)
+def demotion(interfaces: tuple[str, ...], congested: frozenset[str]) -> Ruleset:
     restored = {demoted: mark for mark, demoted in DEMOTED_MARKS.items()}
     chains = {
         "prerouting": _remarking("prerouting", f"iifname != {MESH}", restored),
         "postrouting": _remarking("postrouting", "oifname != @congested", DEMOTED_MARKS),
     }
-    return Ruleset(chains, {"congested": NamedSet.of("ifname", (f'"{name}"' for name in congested))})
+    return Ruleset.for_mesh(interfaces) | Ruleset(chains, {"congested": NamedSet.of_interfaces(congested)})
 
 
 def _remarking(hook: str, exempt: str, marks: Mapping[int, int]) -> Chain:

@@ -5,7 +5,7 @@ relay holds a lease, which is an nftables element with a timeout. Once that runs
 all traffic with no grant go to a class that has no limit. The streams that cross the relay have stalled by then.
 """
 
-from collections.abc import Iterable
+from functools import lru_cache
 
 from airfare.model.marks import DEMOTED_MARKS, FILM_MARK
 from airfare.radio.linux.datapath.ruleset import MESH, Chain, NamedSet, Ruleset
@@ -27,7 +27,8 @@ SET = "lease"
 LEASE = NamedSet(f"type nf_proto; flags timeout; timeout {LEASE_MS}ms;", {"ipv4": "", "ipv6": ""})
 
 
-def lease_rules(interfaces: Iterable[str]) -> Ruleset:
+@lru_cache(maxsize=1)
+def lease_rules(interfaces: tuple[str, ...]) -> Ruleset:
     freed = ticket_span(TICKETS), class_id(SMALL)
     rules = [f"meta nfproto @{SET} accept", f"oifname != {MESH} accept"]
     rules += [f"meta priority {classes} meta priority set {class_id(OPEN)}" for classes in freed]

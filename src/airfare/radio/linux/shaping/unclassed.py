@@ -11,8 +11,7 @@ An IP packet with neither has not passed our rules, so they have been flushed. N
 relay's last pace, and it goes in the class that has no limit.
 """
 
-from collections.abc import Iterable
-from functools import cache
+from functools import lru_cache
 
 from airfare.model.marks import MARKS
 from airfare.radio.linux import bpf
@@ -52,16 +51,12 @@ _SORTING = (
 LANDMARKS = Landmarks(root=ROOT, control=CONTROL, default=UNCLASSED, arp=RESOLUTION, open=OPEN, sorting=_SORTING)
 
 
-def keeping_rules(detoured: Iterable[str]) -> Ruleset:
+@lru_cache(maxsize=1)
+def keeping_rules(detoured: tuple[str, ...]) -> Ruleset:
     """Takes the interfaces that have a queue of the operator's.
 
     They go in the classifier's table, since a packet that had passed only one of the two would seem to clash.
     """
-    return _fixed_rules() | Ruleset(sets={"detoured": NamedSet.of("ifname", (f'"{name}"' for name in detoured))})
-
-
-@cache
-def _fixed_rules() -> Ruleset:
     fits, any_class = (f"meta priority {ticket_span(range(1 << 16, 2**bits))}" for bits in (CLASS_BITS, 32))
     before = [f"{fits} {NOT_OUR_CLASS} meta mark 0 oifname {MESH} meta mark set {FLAG} goto exchange"]
     after = [f"meta mark & {_FLAG_MASK} == {FLAG} oifname {MESH} goto exchange"]
@@ -81,7 +76,7 @@ def _fixed_rules() -> Ruleset:
         "after_all": Chain(last, "postrouting priority 1000"),  # A later chain may have replaced our class.
         "exchange": Chain([_exchanging(1 << place) for place in range(CLASS_BITS)]),
     }
-    return Ruleset(chains, sets)
+    return Ruleset(chains, sets | {"detoured": NamedSet.of_interfaces(detoured)})
 
 
 def _exchanging(bit: int) -> str:
