@@ -106,7 +106,7 @@ Two show [a proved limit](../docs/promises.md#proved-limits), a *long loss*: riv
 | D48 | The more specific match wins, and equal matches share their grants. | held | `matches-that-overlap` |
 | D49 | Control packets go first, other traffic keeps 5%, and false marks are cleared. | **wrong**, known: full links | `flood-of-marked-packets` |
 | D50 | A relay restores its rules, removes them when it stops, and keeps an operator's queue. | in part: HTB, not CAKE | `rules-in-the-kernel` |
-| D51 | A household has a stream while it downloads, and otherwise a fair share. | held | `household-at-a-gate` |
+| D51 | A household behind a gate has a fair share, and no limit on an idle mesh. | held | `household-at-a-gate` |
 | D52 | No household is cut off. | in part: not when preempted | `downloads-on-a-full-mesh` |
 | D53 | Downloads get no viewer refused, and small packets go first. | held | `downloads-on-a-full-mesh` |
 | D54 | Within 5 s of a gate's or relay's death, households have 90% of their unshaped speed. | held | `gate-that-dies` |

@@ -25,6 +25,7 @@ BURST_S = 0.008
 CALL_BURST_S = 0.1  # for a key frame
 QUEUE_S, LEAST_QUEUE_PACKETS, MOST_QUEUE_PACKETS = 0.05, 48, 1536  # An offloaded packet can make 45 frames.
 LONGEST_QUEUE_S = 0.3  # under a ceiling from other relays' prices, which can be very low
+VOICE_KBPS = 300
 FLOWS = 64
 LINK_LEVELS = 6  # HTB has eight, and a household takes two.
 RATE_STEP, TURN_STEP, LIMIT_STEP = 1.2, 1.1, 1.005  # Rounding to these spares most classes a change at most steps.
@@ -71,7 +72,9 @@ def terms_of(share: Share) -> Terms:
         turn_share = max(group.download_kbps / group.film_kbps, share.least_weight / share.weight)
     elif share.use_kbps < FRESH_SHARE * equal_kbps:
         turn_share = FRESH_TURNS
-    if share.calls_kbps >= BUSY_KBPS:  # They have a turn of their own, so the household's other turn is shorter.
+    if share.is_tunnelling:
+        calls_kbps = stepped(min(equal_kbps / 2, VOICE_KBPS), RATE_STEP)
+    elif share.calls_kbps >= BUSY_KBPS:  # They have a turn of their own, so the household's other turn is shorter.
         turn_share *= 1 - min(share.calls_kbps / max(equal_kbps, share.use_kbps), 1)
         calls_kbps = stepped(equal_kbps, RATE_STEP)
     least = 1 if turn_share > 1 else 0.5  # TCP's first windows need room.

@@ -36,6 +36,7 @@ from airfare.radio.linux.kernel import Address
 from airfare.radio.linux.shaping import classes as relays
 
 SMALL_BYTES = 128  # An acknowledgement or a probe is no longer than this, and a request for a page or a segment is.
+VOICE_BYTES = 300  # Beside a tunnel, only packets up to this size stay in the class of calls.
 QUIC_PORT = 443
 SHORT_ANSWER_BYTES, REST_NS = 64_000, 300_000_000
 MAX_PREFIXES = 100_000
@@ -71,9 +72,9 @@ class LinkBytes(NamedTuple):
     streams: int = 0
 
 
-_WORDS = 10  # in a household's or a link's record: three totals for each direction, and then these of a household
+_WORDS = 12  # in a household's or a link's record: three totals for each direction, and then these of a household
 _LINK, _MEETING = 6, 7  # The last is the booked meeting that has sent it something, until that is read.
-_SENT_AT_NS, _ASKED_AT_BYTES = 8, 9
+_SENT_AT_NS, _ASKED_AT_BYTES, _IS_TUNNELLING = 8, 9, 10  # The last has a word for each direction.
 
 
 class Classifier:
@@ -116,6 +117,10 @@ class Classifier:
 
     def move(self, household: int, link: int) -> None:
         self._households.words[_WORDS * household + _LINK] = link
+
+    def note_tunnel(self, household: int, direction: Direction, *, is_tunnelling: bool) -> None:
+        """Its large UDP packets then wait in its class for bulk, but are still counted as calls."""
+        self._households.words[_WORDS * household + _IS_TUNNELLING + direction] = is_tunnelling
 
     def book(self, prefix: str, meeting: int | None) -> None:
         if meeting is not None:
@@ -393,6 +398,10 @@ def _count_offer(direction: Direction) -> Program:
         jump("household offered"),
         "call offered",
         add_atomically(RECORD, first + 8, R1),
+        jump_if(R1, "<=", VOICE_BYTES, "household offered"),
+        load(R2, 8, RECORD, 8 * (_IS_TUNNELLING + direction)),
+        jump_if(R2, "==", 0, "household offered"),
+        compute(CLASS, "=", Part.BULK.value),
         "household offered",
         compute(R2, "=", HOUSEHOLD),
         compute(R2, "*", len(Part)),

@@ -21,6 +21,7 @@ STEADY_S = 8.0  # of drawing with no rest and no request, after which a househol
 PLAYERS_STEADY_S = 30.0  # for one that has been asking again and again. A fade can draw one segment out that long
 ASKING_S = 20.0  # over which requests are counted
 HEADROOM = 3  # A download that something else holds back is taken to want this many times its use.
+TUNNEL_BEGINS, TUNNEL_ENDS, BULK_IN_A_TUNNEL = 0.95, 0.6, 0.05  # of an equal share, and the last of its UDP
 LEAST_LEFT = 0.03  # of a capacity, even if streams take it all, so that connections stay open
 SETTLED_STEPS = 4  # Calls keep their rates for so many steps after a cut, which may yet be undone.
 
@@ -91,6 +92,7 @@ class Share:
     held_to_kbps: float = math.inf  # if its weight calls for less than the shortest turn
     use_kbps: float = 0
     calls_kbps: float = 0  # that it offers
+    is_tunnelling: bool = False  # Its calls' class is filled by a transfer over UDP, as in a VPN.
     quoted: PathPrice = field(default_factory=PathPrice)  # by the relays on its path
     quoted_kbps: float = math.inf  # the ceiling that follows from that
     quoted_download_kbps: float = math.inf  # and the one for a download
@@ -127,6 +129,12 @@ class Share:
             self._requests = self._requests * math.exp(-(self._steady_s + seconds) / ASKING_S) + (self._steady_s > 0)
         self._steady_s = self._steady_s + seconds * (kbps >= calls_kbps + BUSY_KBPS) if is_steady else 0
         self._proven_kbps = max(self._proven_kbps, self.use_kbps) if self._steady_s > 2 * USE_S else 0
+
+    def note_tunnel(self, bulk_kbps: float) -> None:
+        """A household that sends only UDP, and a whole share of it, has a free class for the large packets."""
+        equal_kbps = min(self.weight * min(self.group.equal_kbps, self.quoted.equal_kbps), self.most_kbps)
+        least = TUNNEL_ENDS if self.is_tunnelling else TUNNEL_BEGINS
+        self.is_tunnelling = bulk_kbps < BULK_IN_A_TUNNEL * self.calls_kbps and self.calls_kbps > least * equal_kbps
 
 
 def reprice(groups: list[Group], busy: Iterable[Share], curves: Curves, seconds: float) -> None:

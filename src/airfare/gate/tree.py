@@ -189,6 +189,8 @@ class Tree:
         # If its acknowledgements take another way, so do its requests, and it may be a player.
         household.shares[0].note(seconds, down, down_calls, is_steady=bool(up_calls or not down_bulk) and not up_bulk)
         household.shares[1].note(seconds, up, up_calls, is_steady=False)
+        for share, bulk_kbps in zip(household.shares, (down_bulk, up_bulk), strict=True):
+            share.note_tunnel(bulk_kbps)
         household.words = words
         if down_bulk or up_bulk or household in self.busy:
             household.busy_at = now
