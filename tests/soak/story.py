@@ -77,6 +77,7 @@ def story_of(seed, seconds):
         trouble, trunk = chance.choice(list(Trouble)), chance.choice(trunks)
         rooftop = chance.choice((GATEWAY, GATEWAY, HUB, *VILLAGES))
         program = "relay" if rooftop == HUB else chance.choice(("relay", "relay", "gate"))
+        rooftop = GATEWAY if program == "gate" and trouble is not Trouble.FLUSH else rooftop  # No other has a gate.
         faded = Trunk(trunk.between, round(trunk.mbps * chance.uniform(0.2, 0.7), 1))
         return Fault(spell[:8] if trouble is Trouble.OUTAGE else spell, trouble, rooftop, program, faded)
 

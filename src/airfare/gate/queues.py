@@ -16,7 +16,7 @@ from airfare.gate.numbers import MAJOR, Direction
 from airfare.radio.linux import ebpf
 from airfare.radio.linux.datapath import htb
 from airfare.radio.linux.datapath.channel import Channel
-from airfare.radio.linux.datapath.detour import add_ifb, entrance_of, index_of, is_up, remove_device
+from airfare.radio.linux.datapath.detour import Detour, add_ifb, entrance_of, index_of, is_up, remove_device
 from airfare.radio.linux.datapath.htb import FairQueue, Hook, HtbClass, Requests
 from airfare.radio.linux.datapath.queue import TRIAL_CLASS, hooks_kind
 from airfare.radio.linux.datapath.tracked import Tracked
@@ -28,6 +28,10 @@ log = logging.getLogger(__name__)
 
 FRAMING_BYTES = 128  # more than any link adds to a packet
 _HOOKS = (Hook.OUTWARD,), (Hook.INWARD, Hook.BEFORE_SQM)  # by direction
+
+
+class RelayNotReadyError(OSError):
+    """The relay has not made the place where the gate must pick packets out. It may be about to."""
 
 
 class _Place(NamedTuple):
@@ -83,8 +87,12 @@ class Queue:
             return _Place(interface.index, Hook.BEFORE_SQM if hooks == "ingress" else Hook.INWARD, interface.mtu)
         if await is_up(self._channel, entrance := entrance_of(interface.name)):
             return _Place(index_of(entrance), Hook.OUTWARD, interface.mtu)
+        if await is_up(self._channel, Detour(interface.name, self._channel).device):
+            raise RelayNotReadyError(
+                f"the relay cannot load eBPF, which {interface.name}'s own queue calls for: give it CAP_BPF"
+            )
         if hooks == "ingress":
-            raise OSError(
+            raise RelayNotReadyError(
                 f"{interface.name} has an ingress queue that its relay has not seen: start or restart the relay"
             )
         return _Place(interface.index, Hook.OUTWARD, interface.mtu)
