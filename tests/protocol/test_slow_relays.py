@@ -360,6 +360,5 @@ def test_a_steward_on_a_sixtieth_of_a_core_ends_an_overload_of_400_streams_withi
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/cutting-at-once.md")
 def test_a_steward_on_a_sixtieth_of_a_core_cuts_300_streams_within_2_s_for_a_rival_that_fades():
     assert "overload" not in check(*fade_at_a_slow_steward(400, 3e-5, share_left=1, rival_mbps=2))

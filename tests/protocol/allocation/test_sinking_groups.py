@@ -74,7 +74,8 @@ def test_a_new_steward_waits_for_its_roll_call_before_it_preempts_unless_another
     bench.link("ab", 2000)
     paths = [bench.start("ab", FLAT) for _ in range(2)]
     bench.run(2)
-    bench.cleared, bench.allocator.inherited_fall_at = Clearance.NOTHING, bench.clock.now
+    bench.cleared = Clearance.NOTHING
+    bench.allocator.inherit_fall(bench.clock.now)
     for kbps in 1000, then_kbps:
         bench.link("ab", kbps)
         bench.run(0.4)

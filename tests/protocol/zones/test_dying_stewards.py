@@ -28,7 +28,6 @@ def test_a_deep_fall_that_seems_harmless_by_a_dead_stewards_last_news_is_dealt_w
     play("ab ac cd de es", {"cd": (12, 6.9), "ac": (12.59, 3.78)}, streams, crash_at, hop_ms=100)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/cutting-at-once.md")
 def test_an_overload_ends_within_2_s_although_a_steward_three_slow_hops_away_dies_as_it_hears_of_half_a_fade():
     for crash_at in 12.33, 12.35, 12.4:
         play("ab bc cd bs", {"cd": (12, 3.98)}, "ac1200 ad1200 cb800 dc1200 ba1200 da300", crash_at, hop_ms=150)

@@ -61,13 +61,13 @@ class Allocator:
         self._starts: dict[Path, None] = {}
         self._pending_starts = preemption.PendingStarts()
         self._preempted: dict[Path, Group] = {}
+        self._pinned: dict[Path, None] = {}
         self._rising: dict[Path, None] = {}  # the paths whose targets are not yet reserved
         self._unsent: dict[Path, None] = {}  # the paths whose rulings may have changed since they were last sent
         self._radio_limited: dict[Path, int] = {}
         self._watching: dict[Path, None] = {}  # the paths whose rulings describe their groups
         self._queued_for: set[Group] = set()  # where an upper layer would only have to be cut for the next start
         self._queue_moved_at = -math.inf
-        self.inherited_fall_at = -math.inf  # of a capacity, if the last steward had yet to settle that
         self.is_pressed = False  # whether a base layer waits for airtime
 
     def set_hearing(self, relay: int, heard: frozenset[int], changed_at: float) -> None:
@@ -105,6 +105,7 @@ class Allocator:
         if own := self._zone.paths.get(path):
             self._zone.remove_path(own)
             self._sharing.plan_at = -math.inf
+            self._pinned.pop(own, None)
             for paths in self._starts, self._preempted, self._rising, self._unsent, self._radio_limited, self._watching:
                 paths.pop(own, None)
             self._plan_after(c.SOON_S)
@@ -113,6 +114,9 @@ class Allocator:
         """Spaces out prices and the sharing of upper layers. Cuts, starts and preemptions are not held back."""
         self._sharing.rest_s, self._sharing.is_overworked = seconds, is_overworked
         self._sharing.set_thrift(is_thrifty)
+
+    def inherit_fall(self, fell_at: float) -> None:
+        self._overloads.inherited_fall_at = fell_at
 
     def wake(self) -> None:
         """A clearance may have risen."""
@@ -146,7 +150,6 @@ class Allocator:
         now, zone, sharing = self._clock.now, self._zone, self._sharing
         self._clearances.clear()
         self._take_in(now)
-        self._overloads.close_ended(now)
         self._admit(now)
         self._preempt(now)
         self._aim(sharing.classify())
@@ -156,6 +159,7 @@ class Allocator:
                 sharing.survey(now)
             zone.changed |= self._watching
         orders = self._overloads.review(now, zone.groups)
+        self._pin(orders.pinned)
         for link in self._fallen:
             link.changed_at = math.inf
         self._fallen.clear()
@@ -165,10 +169,9 @@ class Allocator:
             sharing.thin(orders)
         self._rested_at = now + c.GAP_PER_PATH_S * (len(zone.changed) + len(self._rising))
         self._rule(now)
-        self._overloads.note_ends(now)
         if self._is_closed:
             return
-        self._alarm.by(min(orders.in_grace.values(), default=math.inf))
+        self._alarm.by(orders.review_at)
         if now < sharing.bargain_at:
             self._alarm.by(max(sharing.bargain_at, sharing.plan_at))
         is_waiting = self._starts or self._preempted or self._rising or self._watching
@@ -214,6 +217,12 @@ class Allocator:
             if path.scouts:
                 self._zone.weigh()
         self._zone.weigh()
+
+    def _pin(self, paths: dict[Path, None]) -> None:
+        for path in [*self._pinned, *paths]:
+            if path.is_pinned != (path in paths):
+                path.is_pinned, self._zone.changed[path] = not path.is_pinned, None
+        self._pinned = paths
 
     def _admit(self, now: float) -> None:
         if not self._starts:
@@ -274,7 +283,7 @@ class Allocator:
         Only a single fall leaves time for either, since the overload is then no older than that.
         """
         slack_s = c.FIRST_CUT_BY_S - path.facts.delay_s
-        due = self.inherited_fall_at + slack_s
+        due = self._overloads.inherited_fall_at + slack_s
         if now < due and not (self._has_fallen_again(group) or self._knows_all_rivals_of(path)):
             return due
         fell_at, heard_by = preemption.one_sided_fade(group, now)
@@ -282,7 +291,8 @@ class Allocator:
         return min(heard_by, began_at + slack_s - path.facts.delay_s)  # which leaves time for a second preemption
 
     def _has_fallen_again(self, group: Group) -> bool:
-        return any(link.readings.dropped_at > self.inherited_fall_at + c.OTHER_WAY_S for link in group.links)
+        since = self._overloads.inherited_fall_at + c.OTHER_WAY_S
+        return any(link.readings.dropped_at > since for link in group.links)
 
     def _knows_all_rivals_of(self, path: Path) -> bool:
         return bool(self._clearance(path, Clearance.BASES)) and all(group.is_known for group in self._zone.groups)
@@ -343,7 +353,7 @@ class Allocator:
         zone.weigh()
         has_raised_all = self._raise()
         for path in self._while_there_is_time(list(self._unsent)):
-            self._send(path, min(path.facts.reserved, path.target))
+            self._send(path, min(path.facts.reserved, path.goal))
         if self._unsent or not has_raised_all:
             self._alarm.within(SLICE_GAP_S)
         zone.weigh()
@@ -351,12 +361,12 @@ class Allocator:
 
     def _cut(self, now: float, path: Path) -> None:
         """Sends a path's ruling if that takes layers from its sender."""
-        if (path.target < path.kept and path.ceiling) or path.obstacle is Obstacle.PREEMPTED:
-            path.limit = path.target
+        if (path.goal < path.kept and path.ceiling) or path.obstacle is Obstacle.PREEMPTED:
+            path.limit = path.goal
             if path.kept:
-                self._overloads.note_cut(now, path)
+                self._overloads.note_cut(now, path, path.goal)
         if min(path.limit, path.thin_to) < path.kept:
-            self._send(path, min(path.facts.reserved, path.target))
+            self._send(path, min(path.facts.reserved, path.goal))
 
     def _raise(self) -> bool:
         """Sends the raises that the commit rule allows, base layers first. Returns whether it had time for all."""
@@ -369,6 +379,7 @@ class Allocator:
             if count >= SLICE and not self._clock.has_time:
                 return False
             if (reserved := self._reserve(path, held, pressed)) != path.facts.reserved:
+                self._overloads.note_raise(self._clock.now, path, reserved)
                 self._send(path, reserved)
                 count += 1
             _include(self._rising, path, reserved < path.target)
@@ -395,9 +406,9 @@ class Allocator:
 
     def _reserve(self, path: Path, held: dict[Group, float], pressed: set[Group]) -> int:
         """Returns the layers to reserve: its target, or else what it has or its base layer. Adds them to `held`."""
-        least = min(max(path.kept, 1), path.target)
+        least = min(max(path.kept, 1), path.goal)
         is_free = pressed.isdisjoint(path.route.shares) and self._queued_for.isdisjoint(path.route.shares)
-        most = path.target if is_free else least
+        most = path.goal if is_free else least
         clearance = self._clearance(path, commit.clearance_for(path, path.target))
         for layers in (most, least) if most > least else (least,):
             may_reserve = layers > path.facts.reserved and commit.may_reserve(path, layers, clearance, held)

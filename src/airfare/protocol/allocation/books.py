@@ -212,6 +212,7 @@ class Path:
         self.radio_limit = MAX_LAYERS  # the most that brakes and ceilings leave it
         self.ceiling = 0  # the most layers that a plan may give it
         self.target = 0  # the layers that it is to have, once the commit rule lets it
+        self.is_pinned = False  # to its base layer, whatever its target, until an overload is known to have ended
         self.kept = 0  # as of the last count
         self.is_planned = False  # whether any of its groups is
         self.obstacle = Obstacle.NONE
@@ -245,6 +246,11 @@ class Path:
         """
         rent, own = self.facts.rent / 1000, self.route.price
         return 0 if self.proposed and self.facts.tolls else min(rent, own * RENT_RATIO)
+
+    @property
+    def goal(self) -> int:
+        """The layers that it is to have now."""
+        return min(self.target, 1) if self.is_pinned else self.target
 
     @property
     def stake(self) -> float:

@@ -14,7 +14,6 @@ from airfare.protocol.allocation.constants import (
     FLOOR_S,
     HISTORY_S,
     LAST_FLOOR_S,
-    SLIDE_GAP_S,
     WOBBLE,
 )
 
@@ -64,6 +63,13 @@ class Readings:
             if at <= start:
                 return
 
+    def changes_after(self, start: float) -> Iterator[tuple[float, float]]:
+        """Yields the time of each change and the capacity before it, latest first."""
+        for (at, _), (_, earlier) in pairwise(reversed(self._changes)):
+            if at <= start:
+                return
+            yield at, earlier
+
     def lowest_in_fading(self, start: float) -> float:
         """Returns its lowest capacity from that time on. A dip that ended in one large step was a one-off."""
         lowest = later = math.inf
@@ -90,19 +96,6 @@ class Readings:
             lowest, second = heapq.nsmallest(2, seen)
             self._firm, self._has_floor = max(self._firm, lowest - FLOOR_GAPS * (second - lowest)), True
         return self._firm
-
-    def slide(self, start: float) -> float:
-        """Returns the share of its capacity that a slide has taken since that time, or 0 if it is not sliding.
-
-        Its largest step counts only as much as the next largest, since one deep fall among small ones is no slide.
-        """
-        if len(self._changes) < 3:
-            return 0
-        (_, first), (second_at, second), (third_at, third) = (self._changes[n] for n in (-3, -2, -1))
-        if not (first > second > third and third_at <= second_at + SLIDE_GAP_S):
-            return 0
-        steps = sorted([later / earlier for later, earlier in pairwise(self.since(min(start, second_at) - 1e-6))])
-        return max(1 - math.prod(steps[1:2] + steps[1:]), 0)
 
     @property
     def dropped_at(self) -> float:

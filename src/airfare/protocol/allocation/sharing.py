@@ -170,9 +170,6 @@ class Sharing:
     def plan(self, now: float, orders: Orders, waiting: Collection[Path]) -> None:
         """Cuts the groups that must fit, and lets the policy share out the rest. `waiting` lack their base layers."""
         zone = self._zone
-        for path in orders.to_base:
-            path.ceiling = min(path.ceiling, 1)  # until its sender answers
-            self._set_target(path, path.ceiling)
         planned = [group for group in zone.groups if group.is_planned]
         delays = {
             group: math.inf

@@ -17,8 +17,8 @@ def thinned_layers(clock: Clock, orders: Orders, thinned_so_far: Iterable[Path])
     queueing = [group for group in (*orders.due, *orders.in_grace) if group.load.kept > QUEUE_LOAD]
     paths = paths_in(queueing)
     for path in paths:
-        if path.target < path.kept and (path.ceiling or path.obstacle.stops_stream):
-            thinned[path] = path.target
+        if path.goal < path.kept and (path.ceiling or path.obstacle.stops_stream):
+            thinned[path] = path.goal
     if in_grace := [group for group in queueing if group in orders.in_grace]:
         draft = Draft(clock, in_grace, paths, {}, may_rise=lambda _: False)
         draft.cut_to_fit(dict.fromkeys(in_grace, math.inf))

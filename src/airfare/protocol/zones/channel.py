@@ -10,7 +10,7 @@ from collections.abc import Iterable, Iterator
 from random import Random
 from typing import Protocol
 
-from airfare.protocol.clock import Alarm
+from airfare.protocol.clock import Alarm, VitalAlarm
 from airfare.protocol.encoding import TAG_BITS
 from airfare.protocol.flows.flow import Flow
 from airfare.protocol.flows.transit import Transit
@@ -25,6 +25,7 @@ from airfare.protocol.zones.mail import Mailbox
 from airfare.protocol.zones.membership import Membership
 from airfare.protocol.zones.messages import LinkNews, Role, Seniority, Settled
 from airfare.protocol.zones.neighbourhood import Neighbourhood
+from airfare.protocol.zones.notices import Notices
 from airfare.protocol.zones.prices import LinkPrices
 from airfare.protocol.zones.routes import Routes, Zone
 
@@ -68,9 +69,16 @@ class Channel:
         self._eligible_since = math.inf  # since when no steward senior to us has been within reach
         self._may_revise_at = -math.inf  # a leaky bucket
         self._alarm = Alarm(self._clock, self._review)
+        self._notices_alarm = VitalAlarm(
+            self._clock, lambda: self.notices.review(self.neighbourhood.heard, self.guards)
+        )
+        self.notices = Notices(self._clock, number, slot, self.review_notices)
 
     def review_soon(self) -> None:
         self._alarm.hurry()
+
+    def review_notices(self) -> None:
+        self._notices_alarm.within(0)
 
     def stand_in(self) -> None:
         """Makes this relay the steward of its own links for long enough to end an overload, whoever else is one."""
@@ -208,7 +216,9 @@ class Channel:
         around = self.neighbourhood
         causes = [peer for peer in around.partners if peer.name == zone.steward and not peer.alive]
         if self.guards and zone.delay_s > c.DISTANT_S:
-            causes += [peer for peer in around.heard if not (around.has_lasted(peer) or zone.role_of(peer))]
+            distant = [each for each in self._zones.values() if each.delay_s > c.DISTANT_S]
+            rivals = [peer for each in distant for peer in self._anchors_in_earshot(each)]
+            causes += [peer for peer in rivals if not (around.has_lasted(peer) or zone.role_of(peer))]
         is_new = any(not peer.trips.fast for peer in causes if peer not in self._warned_of)
         self._warned_of, zone.warnings = set(causes), zone.warnings + is_new
         is_warned = is_new or zone.is_feared_late
@@ -371,4 +381,4 @@ class Channel:
 def _is_far_senior(ours: Seniority, theirs: Seniority) -> bool:
     """Whether a relay would make so much better a steward that it should take over."""
     radios, links, _ = ours
-    return ours > theirs and (radios > 1 or links >= 2 * theirs[1])
+    return ours > theirs and (radios > theirs[0] or links >= 2 * theirs[1])

@@ -146,6 +146,10 @@ class Membership:
             self._remote.ask_for_receipt(self._clock.now + wait_s)
             self._overdue.within(wait_s)
 
+    @property
+    def awaits_a_receipt(self) -> bool:
+        return self._remote is not None and self._remote.receipt_due < math.inf
+
     # Flows
 
     @property
