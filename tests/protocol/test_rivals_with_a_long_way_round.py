@@ -4,23 +4,32 @@ from itertools import pairwise
 
 import pytest
 
+from airfare.model.stream import State
 from airfare_lab.audit import check
 from airfare_lab.scenario import Hearing
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Hazards, OneWayLoss
-from tests.protocol.meshes import link, mesh, start
+from tests.protocol.meshes import link, mesh, rates, start
 
 
-def is_overloaded(way_round, lost_at):
+def play(way_round, lost_at):
     """The fade leaves room for only one of the two streams."""
     detour = [link(ends, channel=n) for n, ends in enumerate(pairwise(way_round), 3)]
     links = [link("ha", channel=2), link("ab", 1.25), link("xy", ((0, 1.25), (lost_at + 1.5, 0.625))), *detour]
     starts = start(0, "xy", "old"), start(10, "hb", "new", priority=5)
     scenario = mesh(links, *starts, hears=(Hearing("a", "x", 1),), duration_s=25)
     losses = OneWayLoss("a", "x", lost_at, 25, 1), OneWayLoss("x", "a", lost_at, 25, 1)
-    return "overload" in check(scenario, Simulation(scenario, Hazards(losses=losses)).finish())
+    lines = Simulation(scenario, Hazards(losses=losses)).finish()
+    return check(scenario, lines), lines
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/which-wrong-answers-no-design-avoids.md")
-def test_an_overload_ends_within_2_s_although_the_way_round_has_four_or_five_hops():
-    assert not any(is_overloaded(way, 10.5 + n / 10) for way in ("aklmnx", "aklmx") for n in range(8))
+@pytest.mark.parametrize("way_round", ["aklmx", "aklmnx", "aklmnopqrx"])
+def test_an_overload_ends_within_2_s_although_the_way_round_has_four_hops_or_more(way_round):
+    assert not any("overload" in play(way_round, 10.5 + n / 10)[0] for n in range(8))
+
+
+@pytest.mark.parametrize("lost_at", [10.8 + n / 10 for n in range(6)])
+def test_with_no_way_round_a_start_that_was_promised_preempts_in_time_and_for_good(lost_at):
+    broken, lines = play("", lost_at)
+    assert not broken
+    assert [rate.state for rate in rates(lines, "old")] == [State.ACTIVE, State.PREEMPTED]

@@ -96,6 +96,7 @@ class RemoteMailbox:
         clock, self._peers = peers.clock, peers
         self.read: Reader = _ignore
         self.round_trip_s = 0.0
+        self.goes_far = False  # as in the next letters
         self.heard_at = self.used_at = clock.now  # when a letter last came, and when one last came or went
         self._clock, self._zone, self._session, self._post = clock, zone, session, post
         self._feed = Feed(Topic.MAIL, self._on_change, LETTER_ROOM)
@@ -185,5 +186,6 @@ class RemoteMailbox:
         for delta in deltas:
             remark = self._remark if delta is deltas[-1] else Remark.NONE
             span = delta.low, delta.length, delta.further
-            self._post(Letter(*address, urgency, remark, self._mirror.have, *span, Raw(encode(delta.entries))))
-        self._remark = Remark.NONE
+            contents = Raw(encode(delta.entries))
+            self._post(Letter(*address, urgency, remark, self._mirror.have, *span, contents, goes_far=self.goes_far))
+        self._remark, self.goes_far = Remark.NONE, False

@@ -17,7 +17,7 @@ from airfare.protocol.flows.transit import Transit
 from airfare.protocol.transport.feed import Change, Urgency
 from airfare.protocol.transport.message import address_of
 from airfare.protocol.transport.slots import Slots
-from airfare.protocol.wire import Standing
+from airfare.protocol.wire import Obstacle, Standing
 from airfare.protocol.worklist import Worklist
 from airfare.protocol.zones import constants as c
 from airfare.protocol.zones.courier import Courier
@@ -206,7 +206,10 @@ class Membership:
             claimed.lead = lead
             if lead and flow.awaits_visited_zones and not claimed.stamp.needs_a_permit:
                 Alarm(self._clock, partial(self._transit.stop_awaiting_visited_zones, flow)).within(c.FLEETING_S)
-            if lead:
+            if lead and self._remote and _decides_a_start(old, lead):
+                self._remote.goes_far = True
+                self.mailbox.put(lead, Urgency.URGENT)
+            elif lead:
                 self.mailbox.put(lead, _lead_urgency(old, lead))
             else:
                 self.mailbox.drop((LEAD, 0, claimed.claim.slot), Urgency.PROMPT)
@@ -295,6 +298,13 @@ class Membership:
 
 def _is_unconstrained(permit: Permit | None) -> bool:
     return permit is not None and permit.allowed == MAX_LAYERS and permit.price == FREE
+
+
+def _decides_a_start(old: Lead | None, new: Lead) -> bool:
+    """A steward that missed this news would preempt wrongly in a later fade."""
+    if old is None or old.standing is not Standing.APPLYING or not old.promise:
+        return False
+    return new.standing >= Standing.ADMITTED or new.obstacle > max(old.obstacle, Obstacle.QUEUED)
 
 
 def _lead_urgency(old: Lead | None, new: Lead) -> Urgency:

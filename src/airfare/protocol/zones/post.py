@@ -69,7 +69,8 @@ class Post:
 
     def _begin_flood(self, letter: Letter, except_to: Peer | None) -> None:
         if self._is_new_flood(letter):
-            self._flood(replace(letter, is_flooded=True, hops_left=c.SEARCH_HOPS), except_to)
+            hops = c.MAX_MAIL_HOPS if letter.goes_far else c.SEARCH_HOPS
+            self._flood(replace(letter, is_flooded=True, hops_left=hops), except_to)
 
     def _is_new_flood(self, letter: Letter) -> bool:
         name = letter.zone, letter.session, letter.low, letter.length
