@@ -26,6 +26,7 @@ class Bargain:
         self._given: object = None  # the facts that tolls were last worked out from
         self._opened_at = self._changed_at = self._found_at = -math.inf
         self._found: dict[Path, int] = {}
+        self._is_slow = False  # whether a round has needed so long a rest that too few would fit into a bargain
         self.round_at = -math.inf  # the earliest time for the next answer
         self.closes_at = -math.inf
 
@@ -46,7 +47,7 @@ class Bargain:
         }
         if given != self._given and (now >= self.round_at or self._found.keys() != highest.keys()):
             if now > self._changed_at + c.BARGAIN_QUIET_S:
-                self._opened_at = now
+                self._opened_at, self._is_slow = now, False
             self._changed_at = now
             if now < self._opened_at + c.BARGAIN_S:
                 self._take_a_round(draft, highest, shared)
@@ -78,10 +79,27 @@ class Bargain:
         if self._found.keys() != highest.keys():
             self._found, self._found_at = {path: path.target for path in highest}, draft.now
         try:
-            self._answer(draft, highest, shared)
+            if self._is_slow and all(path.advised < MAX_LAYERS for path in shared):
+                self._follow_advice(draft, highest, shared)
+            else:
+                self._answer(draft, highest, shared)
         finally:
             self._changed_at = draft.rested_at
+            self._is_slow |= draft.rested_at > draft.now + c.SLOW_ROUND_S
             self.round_at = max(draft.now + c.ROUND_S, self._changed_at)
+
+    def _follow_advice(self, draft: Draft, highest: Mapping[Path, int], shared: list[Path]) -> None:
+        """Takes no search, and settles in one round wherever the zones have the same advice."""
+        found = {
+            path: min(path.advised, most) if path.advised < MAX_LAYERS else path.target
+            for path, most in highest.items()
+        }
+        if found != self._found:
+            self._found, self._found_at = found, draft.now
+        for path in shared:
+            path.tolls = tuple(
+                [0 if n <= found[path] else 2 * path.curve.utility[-1] for n in range(2, path.curve.top + 1)]
+            )
 
     def _answer(self, draft: Draft, highest: Mapping[Path, int], shared: list[Path]) -> None:
         values: Values = {path: _values_of(path, most, path in shared) for path, most in highest.items()}
