@@ -179,6 +179,8 @@ class Channel:
         around = self.neighbourhood
         is_in_a_crowd = around.is_crowded_without_newcomers if self._is_recovering else around.is_crowded
         for zone in self._zones.values():
+            if self._is_recovering and zone.steward == self._transit.peers.name and not zone.is_ours:
+                routes.note_end(zone.id)  # It is our term from before the restart.
             zone.choose_route(routes.address, is_in_a_crowd)
         if self.own and not self.own.is_ours:
             self._heed_warnings(self.own)

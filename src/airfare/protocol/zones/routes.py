@@ -42,6 +42,7 @@ class Zone:
         self.is_feared_late = False  # a neighbour has given a new warning
         self.choice: _Choice | None = None  # among `heard`. It is cleared when those or their neighbours change
         self._slot = slot
+        self._farewell = Announcement(slot, self.id, self.channel, self.steward, self.seniority, (), has_ended=True)
         self._is_in_a_crowd = False
         self._told: dict[Peer, Announcement | None] = {}
         self._announced: Announcement | None = None
@@ -122,10 +123,11 @@ class Zone:
         """
         told = dict.fromkeys(audience if self.route else ())
         has_same_audience = not self.has_ended and list(told) == list(self._told)
-        for peer in () if has_same_audience else self._told:
-            if self.has_ended and self._announced:
-                peer.lane(Topic.ZONES).feed.put(replace(self._announced, has_ended=True), Urgency.PROMPT)
-            elif peer not in told:
+        if self.has_ended:  # Those who still announce it are told too, or its routes would go round, ever longer.
+            for peer in self._told | self.heard:
+                peer.lane(Topic.ZONES).feed.put(self._farewell, Urgency.PROMPT)
+        elif not has_same_audience:
+            for peer in [each for each in self._told if each not in told]:
                 peer.lane(Topic.ZONES).feed.drop((ANNOUNCEMENT, 0, self._slot), Urgency.PROMPT)
         old, was_told, self._told, self._announced = self._announced, self._told, told, None
         if not self.route:
@@ -199,15 +201,18 @@ class Routes:
                 zone.parent.check_if_quiet()
             self._on_change(zone)
         if heard and heard.has_ended:
-            self._note_end(heard.zone)
+            self.note_end(heard.zone)
         elif heard and heard.path and (heard.zone in self.by_id or len(self.by_id) < c.MAX_ZONES):
             zone = self._from[peer][slot] = self.by_id.get(heard.zone) or self.add(heard)
             zone.heard[peer] = heard
             self._on_change(zone)
 
-    def _note_end(self, number: int) -> None:
+    def note_end(self, number: int) -> None:
         zone = self.by_id.get(number)
-        if zone and not (zone.is_ours or zone.has_ended):
+        if zone and zone.is_ours:  # A second box under our name has ended it, so we begin another term.
+            zone.route = None
+            self._on_change(zone)
+        elif zone and not zone.has_ended:
             self._ended.append(number)
             zone.has_ended = True
             self._on_change(zone)
