@@ -1,14 +1,17 @@
 """A gate before a stated tree, with a plain core router before the towers. Rates are in kbps of frames."""
 
 import math
+import re
 from statistics import fmean
 
 import pytest
 from msgspec.structs import replace
 
-from airfare.gate.learning import MOST_CALM, MOST_QUIET, MOST_URGENT, ROUND_S
+from airfare.gate.learning import MOST_QUIET, MOST_ROUNDS, ROUND_S
 from airfare.gate.numbers import Part, household_class
+from airfare.gate.reports import report_of
 from airfare.gate.tree import DRAIN_S, Figures
+from airfare.model.quotes import PathPrice
 from airfare.model.tree import StatedLink
 from airfare.radio.linux.datapath.htb import TOP
 from tests.gate.towers import Air, Towers, got_kbps
@@ -110,6 +113,8 @@ def test_one_weak_stations_queue_is_drained_and_its_sector_is_left_alone(others_
     towers.run(15)
     assert not learned(towers) and fmean(own.delays_s) < 0.03 and got_kbps([weak]) > 0.85 * 2000
     assert not others_kbps or got_kbps([weak, *others]) > FULL_KBPS
+    words = report_of(towers.tree, "").bottleneck_words(weak.listed.prefixes[0], ["eth0"], PathPrice())
+    assert re.fullmatch(r"and its bottleneck is its own radio, which carries [12]\S* Mbps", words)
     own.kbps = 30_000
     towers.run(20)
     assert not towers.tree.stations
@@ -253,19 +258,28 @@ def test_a_sector_that_moves_to_another_tower_keeps_its_capacity_and_its_old_que
 
 
 @pytest.mark.slow
-def test_many_fades_at_once_are_followed_with_a_bounded_number_of_probes():
-    tops = [StatedLink(f"t{n}", mbps=200) for n in range(12)]
-    towers = Towers(*tops, *(StatedLink(f"s{n}", mbps=20, parent=f"t{n // 6}") for n in range(72)))
-    for n in range(72):
-        towers.add(f"s{n}", 1, 15_000), towers.add(f"s{n}", 1, 0)
+@pytest.mark.parametrize(
+    ("slows_down", "buffer_s", "within_s"),
+    [(True, 0.4, 2.5), (False, 0.1, 5), (False, 1.1, 6)],
+    ids=["TCP", "UDP", "deep"],
+)
+def test_many_fades_at_once_are_followed_with_a_bounded_number_of_probes(slows_down, buffer_s, within_s):
+    """`within_s` is until the queues have drained. They overflow before the next probe, in so large a tree."""
+    tops = [StatedLink(f"t{n}", mbps=200) for n in range(50)]
+    towers = Towers(*tops, *(StatedLink(f"s{n}", mbps=20, parent=f"t{n % 50}") for n in range(300)))
+    fading = [f"s{n}" for n in range(30)]
+    for name in (f"s{n}" for n in range(300)):
+        (home,) = towers.add(name, 1, 4000 if name in fading else 0, places=False)
+        home.slows_down, home.trickles = slows_down, True
+    towers.reload()
     warm(towers).probes = 0
-    for n in range(0, 60, 2):
-        towers.airs[f"s{n}"][0].kbps = 8000
+    for name in fading:
+        towers.airs[name][0].kbps, towers.airs[name][0].buffer_s = 2000, buffer_s
+    towers.run(within_s)
     towers.run(2)
-    towers.run(2)
-    assert learned(towers) == {f"s{n}" for n in range(0, 60, 2)}
-    assert max(delay_s(towers, f"s{n}") for n in range(72)) < 0.03
-    assert towers.probes / 4 <= 2 * ((2 * MOST_URGENT + MOST_CALM) / ROUND_S + 2 * MOST_QUIET)
+    assert learned(towers) == set(fading) and max(delay_s(towers, name) for name in fading) < 0.05
+    assert towers.probes / (within_s + 2) <= 2 * (MOST_ROUNDS / ROUND_S + 2 * MOST_QUIET)
+    assert min(towers.link(name).capacities[0].kbps for name in fading) > 1400
 
 
 def test_a_gate_that_only_observes_finds_a_fade_and_its_end_with_no_cut():

@@ -31,7 +31,9 @@ class Air:
     """One plain queue. It holds seconds of airtime."""
 
     kbps: float
+    buffer_s: float = BUFFER_S
     queue_s: float = 0
+    loss: float = 0
     delays_s: list[float] = field(default_factory=list)
 
 
@@ -42,6 +44,8 @@ class Home:
     wanted_kbps: list[float] = field(default_factory=lambda: [0, 0])
     station_kbps: float = math.inf  # its rate on the last of those, if that is lower
     answers: bool = True
+    slows_down: bool = True  # when it loses packets
+    trickles: bool = False  # It counts as busy even while it wants nothing, which is quicker to simulate.
     window_kbps: list[float] = field(default_factory=lambda: [2000, 2000])
     got_kbps: tuple[list[float], list[float]] = field(default_factory=lambda: ([], []))
 
@@ -62,7 +66,7 @@ class Towers:
         self._has_timestamps, self._jitter_s, self._shapes = has_timestamps, jitter_s, shapes
         self._draw, self.detour_s = random.Random(1), 0.0
 
-    def add(self, link, number=1, kbps=math.inf, up_kbps=0, **plan):
+    def add(self, link, number=1, kbps=math.inf, up_kbps=0, places=True, **plan):
         """Returns the new homes."""
         added = []
         for _ in range(number):
@@ -70,7 +74,8 @@ class Towers:
             airs = tuple([self.airs[each.name][way] for each in self.stated.way(link)] for way in range(2))
             added.append(Home(ListedHousehold("", (f"{address}/32",), link=link, **plan), airs, [kbps, up_kbps]))
             self.homes[address] = added[-1]
-        self.reload()
+        if places:
+            self.reload()
         return added
 
     def reload(self, *links):
@@ -93,6 +98,8 @@ class Towers:
         for _ in range(round(seconds / TICK_S)):
             self.now, self._ticks = self.now + TICK_S, self._ticks + 1
             self._send(airs)
+            for home in (each for each in self.homes.values() if each.trickles and not each.wanted_kbps[0]):
+                self._count(self.household(home), 0, 125 * TICK_S * 100)
             self._probe()
 
     def _send(self, airs):
@@ -107,11 +114,12 @@ class Towers:
             }
             load = sum(flows[each] / kbps for each, kbps in rates.items())
             used = min(load + air.queue_s / TICK_S, 1)
-            air.queue_s = min(air.queue_s + (load - used) * TICK_S, BUFFER_S)
+            air.queue_s = min(air.queue_s + (load - used) * TICK_S, air.buffer_s)
+            air.loss = 1 - 1 / load if air.queue_s == air.buffer_s and load > 1 else 0
             air.delays_s.append(air.queue_s)
             for home, way in rates:
                 flows[home, way] *= used / load
-                if air.queue_s > 0.9 * BUFFER_S:
+                if home.slows_down and air.queue_s > 0.9 * air.buffer_s:
                     home.window_kbps[way] = 0.85 * flows[home, way]
         for (home, way), kbps in flows.items():
             home.got_kbps[way].append(kbps)
@@ -156,7 +164,7 @@ class Towers:
         self.probes += len(questions)
         for question in questions:
             home = self.homes.get(question.witness.address)
-            if home is None or home.answers:
+            if home is None or (home.answers and all(self._draw.random() >= air.loss for air in home.airs[0])):
                 there_s, back_s = (self._wait_s(airs) for airs in (home.airs if home else ((), ())))
                 its_time_s = round(7000 + now + there_s, 3) if self._has_timestamps else None
                 heappush(self._answers, (now + there_s + back_s, next(self._order), question, now, its_time_s))

@@ -121,7 +121,8 @@ class Complaints:
         if not (gate and gate.running and isinstance(radio, LinuxSettings)):
             return "and has no stream to show its bottleneck, because no gate runs here"
         quoted = self._shell.gate.price_to(each.packed for each in addresses_in(household.prefixes[0]))
-        return gate.report.bottleneck_words(names_on_the_way(ip_address(to), radio, self._settings.households), quoted)
+        way = names_on_the_way(ip_address(to), radio, self._settings.households)
+        return gate.report.bottleneck_words(household.prefixes[0], way, quoted)
 
     def _setback_words(self, setback: Setback | None) -> str:
         if setback is None:

@@ -33,7 +33,8 @@ UNSURE_CUT = (
 LEAST_SHARE, LEAST_UNSURE_SHARE = 0.3, 0.8  # of the capacity, while a queue drains, and while it may be none
 TRIAL_S, FALL_S, RISE_S = 0.4, 0.010, 0.030  # A delay that falls and rises by less than these in a trial is no queue.
 DEEPER_CUTS = 2  # A queue that overflows keeps its delay too, and makes the link seem to carry what it drops.
-LONGEST_SPELL_S = 4.0  # A queue that cuts have not drained by then is not ours.
+LEAST_LOST, HEAVY_LOSS = 4, 0.4  # So many lost probes, and so many for each answered round, show an overflow.
+LONGEST_SPELL_S = 4.0  # A queue that cuts have not drained by then, and twice its own delay, is not ours.
 DEAF_S = 15.0  # for which delay is ignored after two such spells
 
 PAUSE_S = 1.5  # after a queue, until the limit rises
@@ -52,6 +53,7 @@ class Sample(NamedTuple):
     left_at: float
     kbit: float
     elastic_kbit: float  # the part that is not calls or acknowledgements
+    lost: int = 0  # probes since the last sample
 
 
 @dataclass(slots=True)
@@ -71,12 +73,21 @@ class _Spell:
     trial: Sample | None = None  # the first since less has been sent
     had_silence: bool = False
     deeper_cuts: int = 0
+    least_delay_s: float = math.inf  # in any trial
+    answered: int = 0
+    lost: int = 0
+
+    @property
+    def overflows(self) -> bool:
+        """A longer route loses no more probes than a short one."""
+        return self.lost >= max(LEAST_LOST, HEAVY_LOSS * self.answered)
 
     def add(self, sample: Sample, span_s: float) -> None:
         is_silence = bool(self.samples) and sample.left_at - self.samples[-1].left_at > SILENCE_S
         if is_silence and not self.had_silence:
             self.samples.clear()
         self.had_silence = is_silence
+        self.answered, self.lost = self.answered + 1, self.lost + sample.lost * (not is_silence)
         self.samples.append(sample)
         while len(self.samples) > 2 and sample.left_at - self.samples[1].left_at >= span_s:
             self.samples.popleft()
@@ -157,7 +168,7 @@ class Capacity:
         self._measure(now, spell)
         if spell.cut_at == math.inf:
             return False
-        if now > spell.cut_at + LONGEST_SPELL_S:
+        if now > spell.cut_at + LONGEST_SPELL_S + 2 * spell.first_delay_s:
             self._give_up(now, spell)
         elif self._is_distance(spell, sample):
             self.undo()
@@ -193,14 +204,16 @@ class Capacity:
         if (span_s := last.left_at - first.left_at) < LEAST_SPAN_S + self._steadying_s:
             return
         kbps, is_growing = (last.kbit - first.kbit) / span_s, last.delay_s - first.delay_s > (1 - GROWING) * span_s
+        is_shrinking = first.delay_s - last.delay_s > (1 - GROWING) * span_s
         if spell.cut_at == math.inf:
             is_elastic = (last.elastic_kbit - first.elastic_kbit) / span_s > LEAST_KBPS
             if last.delay_s <= QUEUED_S or kbps < LEAST_KBPS or not (is_elastic or is_growing):
                 return
             spell.cut_at, spell.kbps = now, kbps
-        elif is_growing or (kbps > spell.kbps and first.delay_s - last.delay_s > (1 - GROWING) * span_s):
+        elif is_growing or (is_shrinking and (kbps > spell.kbps or spell.lost)):
             spell.kbps = max(kbps, LEAST_KBPS)
-        spell.has_grown, spell.is_certain = spell.has_grown or is_growing, spell.is_certain or is_growing
+        spell.has_grown |= is_growing or spell.overflows
+        spell.is_certain |= spell.has_grown
         self.kbps = min(SAFE_SHARE * spell.kbps, spell.before_kbps)
         self._found_kbps, self._rises_at, self._rising_s = spell.kbps, now + PAUSE_S, 0
         self.is_binding = True
@@ -223,9 +236,13 @@ class Capacity:
             return False
         change_s, sent_kbps = sample.delay_s - trial.delay_s, (sample.kbit - trial.kbit) / seconds
         spell.trial, spell.is_certain = sample, spell.is_certain or change_s < -FALL_S
+        if spell.lost and sample.delay_s < min(spell.least_delay_s, spell.first_delay_s) - FALL_S:  # The cuts work.
+            spell.least_delay_s, spell.deeper_cuts, spell.cut_at = sample.delay_s, 0, sample.entered_at
         if not -FALL_S < change_s < RISE_S or sent_kbps >= self.kbps:
             return False
-        if spell.deeper_cuts == DEEPER_CUTS or not (spell.is_certain or sent_kbps < GROWING * self.limit_kbps):
+        if spell.deeper_cuts == DEEPER_CUTS or not (
+            spell.is_certain or spell.lost or sent_kbps < GROWING * self.limit_kbps
+        ):
             return True
         spell.kbps, spell.trial, spell.deeper_cuts = (
             max(min(spell.kbps, sent_kbps), LEAST_KBPS),
@@ -247,7 +264,7 @@ class Capacity:
         growth_s = sample.delay_s - spell.first_delay_s
         stands = abs(growth_s) > 2 * FALL_S and now > spell.began_at + STANDING_S
         is_again = is_same(self.kbps, spell.passed_kbps)
-        if spell.is_confirmed or growth_s > DEEP_S or stands or is_again:
+        if spell.is_confirmed or growth_s > DEEP_S or spell.overflows or stands or is_again:
             self._for_streams.fall(now, self.kbps, is_new=not spell.is_confirmed)
             spell.is_confirmed = True
 

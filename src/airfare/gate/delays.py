@@ -93,6 +93,9 @@ class Witness:
         self._offset_s = way_s - down_s
         return Delays(delay_s, down_s)
 
+    def has_answered_since(self, at: float) -> bool:
+        return self._heard_at >= at
+
     def forget_baseline(self) -> None:
         self._quickest_s, self._offset_s, self.may_be_queued = (math.inf, math.inf), None, False
 
@@ -112,7 +115,7 @@ class Round:
     answers: list[tuple[Delays, Witness]] = field(default_factory=list)
     arrived: Totals | None = None  # upward, when its first answer was read
     before: "Round | None" = None  # of the link before it, at the same moment
-    lacks_before: bool = False  # There is such a link, and it was not asked.
+    lost: int = 0  # probes since the last round that showed the delay, to witnesses that usually answer
 
     @property
     def is_telling(self) -> bool:
@@ -143,7 +146,7 @@ class Panel:
         self.delay_s = 0.0  # of the last round that showed it, both ways and from the gate
         self.loss = 0.0  # the share of recent rounds that nobody has answered
         self._quickest: Witness | Panel | None = None
-        self._turn, self._vain = 0, DEAF_ROUNDS
+        self._turn, self._lost, self._vain = 0, 0, DEAF_ROUNDS
         self._rounds: deque[tuple[Round, dict[Witness, Witness | Panel]]] = deque()
 
     @property
@@ -181,8 +184,11 @@ class Panel:
             self._close(first)
             if first.answers:
                 self._quickest = members[min(first.answers, key=lambda each: each[0].round_trip_s)[1]]
-            if first.is_telling:
+            if not first.is_telling:
+                self._lost += sum(each.has_answered_since(now - LOST_S) for each in members) - len(first.answers)
+            else:
                 self.heard_at, self.delay_s = now, first.delays.round_trip_s
+                first.lost, self._lost = self._lost, 0
                 yield first
 
     def _speakers(self, now: float) -> "Iterator[tuple[Witness, Witness | Panel]]":

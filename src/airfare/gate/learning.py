@@ -23,8 +23,8 @@ from airfare.gate.tree import Tree
 
 ROUND_S = 0.05  # between the rounds of a busy link
 QUIET_ROUND_S = 1.0
-# A round has up to two probes, and an urgent one may need another of the link before it. More links take turns.
-MOST_URGENT, MOST_CALM = 32, 24  # in each `ROUND_S`
+# A round has up to two probes. Beyond these numbers links take turns, and those that may have a queue go first.
+MOST_ROUNDS, MOST_CALM = 90, 32  # in each `ROUND_S`
 MOST_QUIET = 40  # in each step
 ALERT_S = 1.0  # for which a link is urgent after a probe has waited
 WITNESS_S = 20.0  # for which a household is probed after it was last busy, since players rest
@@ -93,17 +93,13 @@ class Learning:
                 for capacity in node.capacities:
                     capacity.rest(seconds)
         quiet = (node for node in self._notes if node not in self._busy and now >= node.panel.asked_at + QUIET_ROUND_S)
-        for node in _oldest(MOST_QUIET, quiet):
-            yield from self._begin(now, node, is_urgent=False)
+        yield from self._take_turns(now, quiet, MOST_QUIET)
 
     def due(self, now: float) -> Iterator[Question]:
-        if now < self._asked_at + 0.75 * ROUND_S:
-            return
-        self._asked_at = now
-        calm = _oldest(MOST_CALM, (node for node in self._busy if node not in self._urgent))
-        is_small = len(self._busy) <= MOST_CALM  # Then a fade's first answer counts too.
-        for node in *_oldest(MOST_URGENT, self._urgent), *calm:
-            yield from self._begin(now, node, is_urgent=is_small or node in self._urgent)
+        if now >= self._asked_at + 0.75 * ROUND_S:
+            self._asked_at = now
+            yield from self._take_turns(now, self._urgent, MOST_ROUNDS - MOST_CALM)
+            yield from self._take_turns(now, (node for node in self._busy if node not in self._urgent), MOST_CALM)
 
     def hear(self, now: float, question: Question, delays: Delays) -> None:
         witness, node, asked = question
@@ -126,18 +122,27 @@ class Learning:
             if limits != [each.limit_kbps for each in node.capacities]:
                 self._tree.write(node)
 
-    def _begin(self, now: float, node: Node, *, is_urgent: bool) -> Iterator[Question]:
-        """If it is urgent, the link before it is asked at the same moment, and first."""
-        if node.panel.asked_at == now:
-            return
-        before = self._before(node)
-        if before and is_urgent:
-            yield from self._begin(now, before, is_urgent=before in self._urgent or len(self._busy) <= MOST_CALM)
-        # An inner link's queue could not be told from that of its only branch which answers.
+    def _take_turns(self, now: float, nodes: Iterable[Node], rounds: int) -> Iterator[Question]:
+        """The links before each are asked at the same moment, and first. So those with one parent go together."""
+        for node in nsmallest(
+            rounds, nodes, key=lambda each: (each.panel.asked_at, each.parent.number if each.parent else 0)
+        ):
+            unasked: list[Node] = []
+            nearer: Node | None = node
+            while nearer and nearer.panel.asked_at != now:
+                unasked.append(nearer)
+                nearer = self._before(nearer)
+            if (rounds := rounds - len(unasked)) < 0:
+                return
+            for each in reversed(unasked):
+                yield from self._begin(now, each, nearer)
+                nearer = each
+
+    def _begin(self, now: float, node: Node, before: Node | None) -> Iterator[Question]:
+        """An inner link's queue could not be told from that of its only branch which answers."""
         least = 2 if isinstance(node, Link) and node.children and not node.router else 1
         begun, witnesses = node.panel.begin(self._tree.totals(now, node, Direction.DOWN), least)
-        begun.before = before.panel.latest if before and before.panel.asked_at == now else None
-        begun.lacks_before = before is not None and begun.before is None
+        begun.before = before.panel.latest if before else None
         yield from (Question(witness, node, begun) for witness in witnesses)
 
     def _before(self, node: Node) -> Link | None:
@@ -168,7 +173,7 @@ class Learning:
         down, up = node.capacities
         if down.is_a_queue(whole.round_trip_s if whole.down_s is None else whole.down_s) or up.is_a_queue(whole.up_s):
             notes.urgent_until, self._urgent[node] = now + ALERT_S, None
-            if finished.lacks_before or (finished.before and not finished.before.is_telling):
+            if finished.before and not finished.before.is_telling:
                 return
         notes.round_trips_s.append(whole.round_trip_s)
         notes.arrived.append(arrived)
@@ -183,7 +188,7 @@ class Learning:
         if not blames_uploads:
             left_at = sent.at + (whole.round_trip_s if own.down_s is None else whole.down_s or 0)
             later_kbit = self._tree.totals(now, node, Direction.DOWN).kbit - sent.kbit if own.is_queued else 0
-            is_distance = down.note(now, Sample(down_s, sent.at, left_at, *sent[1:]), later_kbit)
+            is_distance = down.note(now, Sample(down_s, sent.at, left_at, *sent[1:], finished.lost), later_kbit)
         if blames_uploads or not (is_blind and own.is_queued):
             is_distance |= up.note(now, Sample(up_s, arrived.at - up_s, arrived.at, *arrived[1:]))
         for meter, delay_s in zip(node.meters, (down_s, up_s), strict=True) if isinstance(node, Link) else ():
@@ -230,10 +235,6 @@ def _note_fades(now: float, link: Link, seconds: float) -> None:
         meter.fades += is_faded and now > meter.faded_at + SAME_FADE_S
         meter.faded_at = now if is_faded else meter.faded_at
         meter.least_kbps = min(meter.least_kbps, capacity.kbps) if is_faded else meter.least_kbps
-
-
-def _oldest(count: int, nodes: Iterable[Node]) -> list[Node]:
-    return nsmallest(count, nodes, key=lambda each: each.panel.asked_at)
 
 
 def _is_busy(node: Node) -> bool:

@@ -2,9 +2,11 @@
 
 import math
 import time
+from collections.abc import Iterator
 
+from airfare.gate.records import is_full
 from airfare.gate.tree import HEADERS, Household, Link, Tree
-from airfare.model.gate import GateLink, GateReport, LinkLoad
+from airfare.model.gate import FULL, GateLink, GateReport, LinkLoad
 from airfare.radio.linux.shaping.pace import PACE_HEADERS
 
 FADE = 0.9  # of the limit that was last reported
@@ -16,6 +18,7 @@ def report_of(tree: Tree, trouble: str, *, observes: bool = False) -> GateReport
         len(tree.busy),
         links=tuple(_link(each) for each in tree.links if each.is_in_use),
         trouble=trouble,
+        full_stations=dict(_full_stations(tree)),
         observes=observes,
         over_plan=over_plan,
     )
@@ -27,6 +30,12 @@ def is_urgent(old: GateReport, new: GateReport) -> bool:
         name not in before or (kbps or math.inf) < FADE * (before[name] or math.inf)
         for name, kbps in new.limits_kbps().items()
     )
+
+
+def _full_stations(tree: Tree) -> Iterator[tuple[str, int]]:
+    for station in tree.stations:
+        if station.household.shares[0].use_kbps >= FULL * (kbps := station.capacities[0].kbps):
+            yield station.household.listed.prefixes[0], round(kbps / PACE_HEADERS)
 
 
 def _is_over_its_plan(household: Household) -> bool:
@@ -49,6 +58,7 @@ def _link(link: Link) -> GateLink:
             meter.fades,
             _payload_kbps(meter.least_kbps),
             _payload_kbps(group.capacity.streams_kbps(time.monotonic())),
+            is_full(group),
         )
         for group, meter in zip(link.groups, link.meters, strict=True)
     )
