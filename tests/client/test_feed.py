@@ -53,6 +53,10 @@ def active(name, counter):
     return Grant(name, (1, counter), State.ACTIVE, 500)
 
 
+def layered(counter, kbps):
+    return Grant("news", (1, counter), State.ACTIVE, kbps, base_kbps=500)
+
+
 @pytest.fixture
 def play(monkeypatch):
     async def run(story):
@@ -181,6 +185,55 @@ def test_a_stream_stalls_when_its_heartbeats_arrive_old_although_they_keep_comin
             await home.tell(alive=True, open_s=-2 * HOUR_S)
             assert (await changes.get()).state is State.STALLED
 
+    play(story)
+
+
+@pytest.mark.parametrize("is_old", [True, False], ids=["an old heartbeat", "none"])
+def test_a_sender_keeps_to_its_base_layer_while_a_cut_may_be_held_up_in_a_queue(play, monkeypatch, is_old):
+    async def story(home, client):
+        async with following(home, client, "news") as (id, changes):
+            await home.tell({id: layered(2, 4000)}, alive=True, open_s=100)
+            assert await changes.get() == layered(2, 4000)
+            monkeypatch.setattr("airfare.client.feed.UNSURE_S", HOUR_S if is_old else 0.1)
+            await home.tell(alive=True, open_s=-100 if is_old else 200)
+            assert await changes.get() == layered(6, 500)
+            await home.tell({id: layered(34, 2000)}, open_s=-100)
+            assert await changes.get() == layered(38, 500)
+            await home.tell(alive=True, open_s=300)
+            assert await changes.get() == layered(42, 2000)
+
+    monkeypatch.setattr("airfare.client.feed.UNSURE_S", HOUR_S)
+    monkeypatch.setattr("airfare.client.ages.TRANSIT_S", 50)
+    play(story)
+
+
+def test_a_sender_that_has_used_up_its_spare_versions_subscribes_again_without_a_stall(play, monkeypatch):
+    async def story(home, client):
+        async with following(home, client, "news") as (id, changes), following(home, client, "other"):
+            await home.tell({id: layered(2, 4000)}, alive=True, open_s=100)
+            for open_s in [-100, 100] * 4:
+                await home.tell(alive=True, open_s=open_s)
+            new, refresh = await home.subscribed()
+            await home.tell({new: layered(34, 4000)}, open_s=100)
+            assert [await changes.get() for _ in range(9)] == [layered(2 + 4 * n, (4000, 500)[n % 2]) for n in range(9)]
+            assert refresh.version == (1, 30)
+
+    monkeypatch.setattr("airfare.client.feed.UNSURE_S", HOUR_S)
+    monkeypatch.setattr("airfare.client.ages.TRANSIT_S", 50)
+    play(story)
+
+
+def test_a_heartbeats_patience_puts_off_a_stall_until_a_grant_takes_it_back(play, monkeypatch):
+    async def story(home, client):
+        async with following(home, client, "news") as (id, changes):
+            monkeypatch.setattr("airfare.client.feed.QUIET_S", 0)
+            await home.tell(alive=True, patience_s=HOUR_S)
+            await home.tell({id: active("news", 2)}, patience_s=HOUR_S)
+            assert await changes.get() == active("news", 2)
+            await home.tell({id: active("news", 3)})
+            assert [(await changes.get()).state for _ in range(2)] == [State.ACTIVE, State.STALLED]
+
+    monkeypatch.setattr("airfare.client.feed.Pauses.look", lambda _: 0)
     play(story)
 
 

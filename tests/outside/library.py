@@ -105,7 +105,7 @@ class Program:
         self._stage, self._stream, self._terms = stage, stream, terms(stream)
         self.sender = Sender(client, stream.name, self._applied)
         self._following: Following | None = None
-        self._version = (0, 0)
+        self._version, self._is_at_base = (0, 0), False
         self._called_at = 0.0
 
     async def __aenter__(self) -> "Program":
@@ -145,6 +145,11 @@ class Program:
         """A sender that stalls itself keeps the version that it has, and the record shows that as a break."""
         grant = msgspec.convert({"kbps": 0, "path": ()} | _plain(applied), Grant)
         by_itself = grant.state == "stalled" and grant.version == self._version
+        self._stage.observe(by_itself or grant.version > self._version, f"it applied {grant} after {self._version}")
+        was_at_base, self._is_at_base = self._is_at_base, grant.kbps == applied.base_kbps
+        self._version = grant.version
+        if self._is_at_base or (was_at_base and applied.base_kbps):
+            return  # The sender has numbered this fall or return itself, so the home's record has no such grant.
         if by_itself or self._following is None:
             self._close()
             self._following = Following(
@@ -152,8 +157,6 @@ class Program:
             )
             self._stage.record.followings.append(self._following)
         if not by_itself:
-            self._stage.observe(grant.version > self._version, f"the library applied {grant} after {self._version}")
-            self._version = grant.version
             self._following.grants.append((self._stage.now(), grant))
         if grant.state == "stopped":
             self._close()

@@ -7,8 +7,9 @@ import pytest
 from airfare.model.stream import State
 from airfare.protocol.constants import HOP_S
 from airfare.protocol.flows.pulses import Pulses
+from airfare.protocol.transport.constants import CLOCK_WRAP_MS
 from airfare.protocol.transport.feed import Urgency
-from airfare.protocol.transport.message import CLOCK_WRAP_MS, HeldPulse
+from airfare.protocol.transport.message import HeldPulse
 from airfare_lab.scenario import Control, Crash, Stop
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Hazards, OneWayLoss, SlowProcessor

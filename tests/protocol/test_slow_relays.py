@@ -8,6 +8,7 @@ import pytest
 from airfare.model.stream import Result, State, Stop
 from airfare.protocol.allocation.allocator import Allocator
 from airfare.protocol.constants import HOP_S, SILENCE_S
+from airfare.protocol.flows.constants import LONGEST_SILENCE_S
 from airfare.protocol.ports import Answer
 from airfare.protocol.transport.constants import MAX_TURN_GAP_S
 from airfare_lab import record
@@ -64,11 +65,14 @@ def test_a_neighbour_that_has_stuttered_is_missed_as_soon_as_any_other(pauses, c
     backbone = [link(ends, 20, channel=n) for n, ends in enumerate(pairwise("abcdefghi"))]
     stutter = [event for n in range(pauses) for event in (Pause(8 + 0.92 * n, "b"), Resume(8.9 + 0.92 * n, "b"))]
     crash = Crash(stutter[-1].t + crash_after_s, "b")
-    scenario = mesh(backbone, start(1, "ai"), *stutter, crash, duration_s=45, control=Control(150, 20, 0.01))
+    scenario = mesh(
+        backbone, start(1, "ai", ladder="news"), *stutter, crash, duration_s=45, control=Control(150, 20, 0.01)
+    )
     _, lines = kept_promises(scenario)
     last = rates(lines, "s")[-1]
     assert last.state is State.STALLED
-    assert last.t < crash.t + 1.5
+    assert last.t < crash.t + LONGEST_SILENCE_S
+    assert next(rate.t for rate in rates(lines, "s") if rate.t > crash.t and rate.kbps < 4000) < crash.t + 1.5
 
 
 def stuttering(seed):
@@ -79,17 +83,17 @@ def stuttering(seed):
     return Simulation(scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-pulse-waited-through-two-pauses.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a proved limit: see docs/protocol.md")
 def test_a_stream_runs_on_through_a_relay_that_pauses_again_and_again_for_900_ms():
-    """About half of all seeds fail. Which ones shifts with the moment of the last heartbeat."""
+    """About one seed in six fails. A cut from the last link would take over 2 s to cross the route and a pause."""
     for seed in range(12):
         assert states(stuttering(seed).finish()) == {State.ACTIVE}
 
 
 @pytest.mark.slow
-def test_a_stream_runs_on_through_repeated_pauses_of_900_ms_in_a_quarter_of_all_runs_at_least():
-    """It did in 2 of 40 while a pulse could wait through two pauses, and does in 16 to 18."""
-    assert sum(states(stuttering(seed).finish()) == {State.ACTIVE} for seed in range(40)) >= 10
+def test_a_stream_runs_on_through_repeated_pauses_of_900_ms_in_most_runs():
+    """It did in 2 of 40 while a pulse could wait through two pauses."""
+    assert sum(states(stuttering(seed).finish()) == {State.ACTIVE} for seed in range(40)) >= 25
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -200,12 +204,14 @@ def test_a_slow_relay_with_hundreds_of_streams_withdraws_a_suspicion_before_it_h
 @pytest.mark.parametrize("crash_at", [8, 8.1, 8.2])
 def test_relays_that_take_the_longest_turns_report_a_break_within_the_usual_timeout(crash_at):
     slow = tuple(SlowProcessor(name, begin=3, end=7.5, event_s=1, longest_s=0.2) for name in "ab")
-    simulation = Simulation(mesh(["ab"], start(0, "ab"), Crash(crash_at, "b"), duration_s=12), Hazards(processors=slow))
+    scenario = mesh(["ab"], start(0, "ab", ladder="news"), Crash(crash_at, "b"), duration_s=12)
+    simulation = Simulation(scenario, Hazards(processors=slow))
     simulation.run_until(crash_at - 0.01)
     assert {status.turn_gap_s for status in statuses(simulation)} == {MAX_TURN_GAP_S}
-    last = rates(simulation.finish(), "s")[-1]
-    assert last.state is State.STALLED
-    assert crash_at < last.t <= crash_at + SILENCE_S + HOP_S
+    *_, at_base, last = rates(simulation.finish(), "s")
+    assert (at_base.kbps, last.state) == (500, State.STALLED)
+    assert crash_at < at_base.t <= crash_at + SILENCE_S + HOP_S
+    assert last.t <= crash_at + LONGEST_SILENCE_S + HOP_S
 
 
 @pytest.mark.slow
@@ -223,7 +229,6 @@ def test_relays_that_take_8_ms_for_every_event_stall_no_stream_with_any_seed():
         assert State.STALLED not in states(crowded_villages(0.008, until_s=20, seed=seed).finish())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/slow-home-stalls-its-senders.md")
 def test_a_burst_of_starts_at_a_starved_home_stalls_none_of_the_100_streams_that_run():
     links = [link(ends, 1000, channel=n) for n, ends in enumerate(pairwise("abc"))]
     starts = [start(0 if n < 100 else 6, "ac", f"s{n}", "tiny") for n in range(200)]

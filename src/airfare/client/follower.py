@@ -1,6 +1,8 @@
 """The rules by which a sender applies grants, with no I/O. The simulator and the real client both run them.
 
 - A grant is applied only if its version is higher than the last one's, and never after a final state.
+- While its home's heartbeats are late or old, the sender keeps to its base layer. It numbers the fall and the return
+  with the grant's spare versions. When those have run out, it needs a `Refresh` to return.
 - When its home goes quiet or the connection drops, the sender stalls itself, under the version that it has.
 - After that, it applies no active grant until the home has answered a `Refresh`, because the grant may have waited
   in a buffer while the mesh gave its airtime to other streams.
@@ -8,8 +10,10 @@
 Each method that returns a grant returns the change to report, or None if there is none.
 """
 
+from msgspec.structs import replace
+
 from airfare.model.ladder import Ladder
-from airfare.model.stream import Cause, Grant, Refresh, Reply, Result, State, Why
+from airfare.model.stream import SPARE_VERSIONS, VERSION_STEP, Cause, Grant, Refresh, Reply, Result, State, Why
 
 
 def stalled(grant: Grant) -> Grant:
@@ -30,12 +34,19 @@ class Follower:
         """The ladder and the weight, if its client has revised those of its start."""
         self._receipts_version = (0, 0)
         self._newest: Grant | None = None
+        self._granted_kbps, self._spare = 0.0, 0  # by the latest grant that it has applied, and the versions left
+        self._is_unsure = False
         self._lost = False
         self._asking = False
 
     @property
     def ended(self) -> bool:
         return self.grant is not None and self.grant.state.final
+
+    @property
+    def is_stuck_at_base(self) -> bool:
+        """Whether it is sure of its home again, but has no version left under which to return."""
+        return not (self._is_unsure or self._spare) and self.grant is not None and bool(self.grant.base_kbps)
 
     @property
     def request(self) -> Refresh:
@@ -53,8 +64,20 @@ class Follower:
             return None
         if self._lost and newest.kbps:
             return None
-        self.grant = newest
-        return newest
+        self.grant, self._granted_kbps, self._spare = newest, newest.kbps, SPARE_VERSIONS
+        return self.set_unsure(self._is_unsure) or newest
+
+    def set_unsure(self, is_unsure: bool) -> Grant | None:
+        """Falls to the base layer because a cut may be held up on its way, or returns once none can be."""
+        self._is_unsure = is_unsure
+        if not (self.grant and self.grant.base_kbps and self._spare):
+            return None
+        kbps, (epoch, counter) = self.grant.base_kbps if is_unsure else self._granted_kbps, self.grant.version
+        if kbps == self.grant.kbps:
+            return None
+        self._spare -= 1
+        self.grant = replace(self.grant, version=(epoch, counter + VERSION_STEP), kbps=kbps)
+        return self.grant
 
     def lose(self) -> Grant | None:
         """Stalls the stream because the home is silent or disconnected, and abandons any pending `Refresh`."""

@@ -86,6 +86,11 @@ class Sender:
         if self.follower.grant and self._is_subscribed:
             self._log(self.follower.apply(grant))
 
+    def set_unsure(self, is_unsure: bool) -> None:
+        self._log(self.follower.set_unsure(is_unsure))
+        if self.follower.is_stuck_at_base:
+            self.recheck()
+
     def lose(self) -> None:
         self._connection += 1
         self._is_subscribed = self.follower.grant is None

@@ -10,6 +10,7 @@ from airfare_lab.audit import check
 from airfare_lab.scenario import Control, Crash, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import LADDERS, ask, chain, kept_promises, link, mesh, rates, replies, start
+from tests.protocol.queues import add_queue
 
 RELAYS = ascii_lowercase[: MAX_HOPS + 1]
 ENDS = RELAYS[0] + RELAYS[-1]
@@ -130,7 +131,6 @@ def test_a_fade_at_the_end_of_a_route_that_has_become_slow_overloads_it_for_unde
     assert "overload" not in check(simulation.scenario, simulation.finish())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a long round trip is taken for a queue toward the home")
 @pytest.mark.parametrize(("hops", "hop_ms"), [(1, 1100), (3, 400)])
 def test_a_stream_runs_on_when_its_hops_slow_down_both_ways_and_news_still_crosses_them_in_time(hops, hop_ms):
     simulation = Simulation(mesh(chain(RELAYS[: hops + 1]), start(0, "a" + RELAYS[hops]), control=QUICK[1]))
@@ -138,6 +138,37 @@ def test_a_stream_runs_on_when_its_hops_slow_down_both_ways_and_news_still_cross
     set_control(simulation, Control(hop_ms, 0))
     simulation.run_until(30)
     assert simulation.grant("s").state is State.ACTIVE
+
+
+@pytest.mark.parametrize("before", [Control(3, 2), Control(150, 20)])
+@pytest.mark.parametrize(
+    ("queued", "queue_s", "kbps"),
+    [(["bc"], 2.5, 4000), (["bc", "cb"], 0.9, 4000), (["cb"], 0.9, 4000), (["cb", "bc"], 2.1, 0), (["cb"], 2.1, 0)],
+)
+def test_only_the_delay_toward_the_home_makes_a_route_too_slow(before, queued, queue_s, kbps):
+    simulation = Simulation(mesh(chain("abc"), start(0, "ac", ladder="news"), control=before, duration_s=200))
+    for ends in queued:
+        add_queue(simulation, ends, lambda t: min(max(0.1 * (t - 40), 0), queue_s))
+    later = [each.kbps for each in rates(simulation.finish(), "s") if each.t > 10]
+    assert (simulation.grant("s").kbps, not later) == (kbps, kbps > 0)
+
+
+def test_a_start_is_refused_once_one_hop_has_taken_its_route_past_the_limit_toward_the_home():
+    simulation = Simulation(mesh(chain(RELAYS[:8]), start(0, "ah"), control=Control(150, 10)))
+    add_queue(simulation, "ed", lambda t: 0.6 * (t > 10))
+    simulation.run_until(20)
+    reply = ask(simulation, "a", Start(Stream("later", "h", LADDERS["news"], 0)))
+    assert (reply.result, reply.cause.dead_end) == (Result.REFUSED, DeadEnd.TOO_FAR)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_start_is_not_refused_for_hops_that_were_slow_when_they_were_last_measured(seed):
+    """As when many relays boot on few cores. The start's own round trip is delayed too."""
+    events = start(20, "ai"), Pause(20.5, "e"), Resume(21, "e")
+    simulation = Simulation(mesh(chain(RELAYS[:9]), *events, control=Control(190, 30), seed=seed))
+    simulation.run_until(10)
+    set_control(simulation, Control(170, 10))
+    assert [reply.result for reply in replies(simulation.finish())] == [Result.OK]
 
 
 @pytest.mark.parametrize("control", QUICK)

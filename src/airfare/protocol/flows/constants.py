@@ -10,6 +10,7 @@ from airfare.protocol.constants import (
     ROUND_TRIP_S,
     SLOW_DOWN_S,
     STALL_S,
+    SURVEY_S,
 )
 
 MAX_FLOWS = MAX_STREAMS  # a relay with this many flows lets no start in
@@ -17,10 +18,12 @@ FLOWS_PER_STREAM = 3  # an admitted stream may need an orphan, the flow that has
 LONGEST_DROP_S = STALL_S - 0.2  # a relay thins an active stream to nothing for at most this long
 SLOWEST_ROUTE_S = PROMISED_HOPS * HOP_S  # one way. News of a fade or a break cannot cross a slower route in time
 DELAY_ERROR_S = 3 * COPY_GAP_S  # lost copies of polls can make a route seem this much slower than it is
+SLOWNESS_STANDS_S = 3.0  # before a start is refused, its slow hops have this long to be measured again
 HOPELESS_ROUTE_S = REACTION_S - SLOW_DOWN_S  # on a slower route, even a guard's own preemption reaches the sender late
 RECOVERED_ROUTE_S = (SLOWEST_ROUTE_S + HOPELESS_ROUTE_S) / 2  # a stream that has stalled for that resumes under this
 
 # Breaks
+LONGEST_SILENCE_S = HOPELESS_ROUTE_S - SURVEY_S  # from a relay's last datagram until the home stalls its streams
 UNHEARD_BREAK_S = 2 * HOP_S + SLOW_DOWN_S  # senders have this much longer to stop after a relay's quick restart
 BREAK_CLEARS_S = 1.0  # the wait before a start is refused as unreachable, as a relay may only just be back
 BREAK_STANDS_S = 3.0  # the least such wait if a neighbour is silent, since it may only be paused, or in bad air

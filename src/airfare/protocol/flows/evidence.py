@@ -9,8 +9,8 @@ from airfare.model.stream import PROMISED_HOPS
 from airfare.protocol.clock import Alarm, VitalAlarm
 from airfare.protocol.constants import BACKLOG_FIRST_S, BEAT_S, HOP_S
 from airfare.protocol.flows.constants import CLOCK_DRIFT, DRY_S, LEASE_S, LEAST_LEASE_S, SLOWEST_ROUTE_S, SPARE_STANDS_S
-from airfare.protocol.transport.constants import LEAST_SAVING_S, REMEASURE_S, SHORT_HOP_S
-from airfare.protocol.transport.message import CLOCK_WRAP_MS, HeldPulse, Pulse
+from airfare.protocol.transport.constants import CLOCK_WRAP_MS, LEAST_SAVING_S, REMEASURE_S, SHORT_HOP_S
+from airfare.protocol.transport.message import HeldPulse, Pulse
 from airfare.protocol.transport.peer import Peer
 from airfare.protocol.transport.peers import Peers
 
@@ -104,7 +104,7 @@ class Evidence:
 
     def take(self, pulse: Pulse) -> None:
         now, peer = self.peers.clock.now, self.peer
-        self._measure_the_hop(pulse)
+        self._measure_the_hop(pulse.sent_ms)
         at = self._date(pulse.sent_ms)
         self.whole_at = [at, *[at - waited / 100 for waited in pulse.waits_cs]]
         self.laggards = {(depth, tag): at - waited / 100 for depth, tag, waited in pulse.laggards}
@@ -167,16 +167,14 @@ class Evidence:
             return math.inf
         return min([*self.whole_at, *self.laggards.values()]) + LEASE_S - self.longest_lease * HOP_S
 
-    def _measure_the_hop(self, pulse: Pulse) -> None:
-        """Polls the next hop if its pulses come late, and now and then if leases may depend on its being quick."""
+    def _measure_the_hop(self, sent_ms: int) -> None:
+        """Polls the next hop if its pulses come late or early, and otherwise now and then."""
         now, peer = self.peers.clock.now, self.peer
         is_first = now > self.heard_at + LEASE_S
         has_slowed = self.heard_at > min(self._punctual_at + DRY_S, self._undelayed_at + LEASE_S)
-        has_quickened = now < self._due_at + self._passed_s(pulse.sent_ms) - LEAST_SAVING_S
+        has_quickened = now < self._due_at + self._passed_s(sent_ms) - LEAST_SAVING_S
         stands_s = REMEASURE_S if is_first or has_slowed or has_quickened else SPARE_STANDS_S
-        is_on_a_long_path = peer.hops_from_home + len(pulse.waits_cs) > PROMISED_HOPS
-        matters = (has_slowed or is_on_a_long_path or peer.trips.flight_s < HOP_S) and not peer.gap_s
-        if matters and peer.trips.check_flight(now, stands_s):
+        if not peer.gap_s and peer.trips.check_flight(now, stands_s):
             peer.probe()
 
     def _outside_our_pause(self, whole_at: float, hops: int) -> float:

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from airfare.model.ladder import MAX_KBPS, MAX_LAYERS
 from airfare.model.stream import MAX_HOPS, PROMISED_HOPS, Cause, DeadEnd, Why
 from airfare.protocol.constants import HOP_S, MAX_LENDING_GROUPS, REACTION_S, SILENCE_S
+from airfare.protocol.flows.constants import LONGEST_SILENCE_S
 from airfare.protocol.flows.messages import (
     FREE,
     Ask,
@@ -140,8 +141,14 @@ class Flow:
 
     @property
     def is_far(self) -> bool:
-        """Whether the next hop's silence would stall the sender too late to end an overload."""
+        """Whether the next hop's timeout would slow the sender too late to end an overload."""
         return HOP_S + SILENCE_S + self.delay_s > REACTION_S
+
+    def outlasts_silence_until(self, neighbour: Peer) -> float:
+        """A silent neighbour may only be paused. But it may also have a preemption for us, which must come in time."""
+        if self.wish.standing is not Standing.ADMITTED:
+            return -math.inf
+        return neighbour.silent_since + LONGEST_SILENCE_S - self.delay_s
 
     @property
     def layers(self) -> int:
@@ -350,7 +357,7 @@ class Flow:
     def _may_miss_a_cut(self) -> bool:
         """A silent next hop may be holding a cut, which has no other way to the sender."""
         target = self.target
-        return target is not None and target.late and target.liveness.is_doubted and self.is_far
+        return target is not None and target.late and (not target.alive or (target.liveness.is_doubted and self.is_far))
 
     @property
     def _is_shut_out(self) -> bool:

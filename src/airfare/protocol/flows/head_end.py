@@ -8,7 +8,7 @@ import math
 from airfare.model.stream import QUIET_S, Cause, DeadEnd, Why
 from airfare.protocol.allocation.policy import Policy
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import HOP_S, ORPHAN_S, SLOW_DOWN_S
+from airfare.protocol.constants import ORPHAN_S, SLOW_DOWN_S
 from airfare.protocol.flows.constants import (
     BREAK_CLEARS_S,
     BREAK_STANDS_S,
@@ -17,6 +17,7 @@ from airfare.protocol.flows.constants import (
     MAX_FLOWS,
     RECOVERED_ROUTE_S,
     SLOWEST_ROUTE_S,
+    SLOWNESS_STANDS_S,
 )
 from airfare.protocol.flows.evidence import Lease
 from airfare.protocol.flows.flow import Block
@@ -116,6 +117,10 @@ class HeadEnd:
             return self.blocked_at
         return max(self.blocked_at + (BREAK_STANDS_S if cause.why is Why.UNREACHABLE else 0), last_moment)
 
+    def slowness_is_certain_at(self, last_moment: float) -> float:
+        """When `too_slow` may refuse a start. An idle hop's last measurement may be old, or of a busy moment."""
+        return min(self._found_at + SLOWNESS_STANDS_S, last_moment)
+
     @property
     def may_leave_a_seat(self) -> bool:
         """Whether the relays beyond a break may take its start for admitted, and it is worth a flow to tell them.
@@ -207,9 +212,6 @@ class HeadEnd:
         If not even a preemption could, they stall until the route is much quicker.
         """
         delay_s = route.delay_ms / 1000
-        if self._is_start:  # An idle hop's measurement may be old, and a refusal is final.
-            trip_s = self._found_at - self.opened_at
-            delay_s = min(delay_s, max(trip_s / 2, trip_s - (len(route.path) - 1) * HOP_S))
         is_slow = delay_s > SLOWEST_ROUTE_S + DELAY_ERROR_S
         self.too_slow = Cause(Why.UNREACHABLE, route.path[-1], dead_end=DeadEnd.TOO_FAR) if is_slow else None
         self._is_hopeless = delay_s > (RECOVERED_ROUTE_S if self._is_hopeless else HOPELESS_ROUTE_S)

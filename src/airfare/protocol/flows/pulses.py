@@ -29,8 +29,9 @@ from airfare.protocol.encoding import tag_of
 from airfare.protocol.flows import constants as c
 from airfare.protocol.flows.constants import LEASE_S
 from airfare.protocol.flows.evidence import Evidence, Lease, Relays, promised_saving_s
+from airfare.protocol.transport.constants import CLOCK_WRAP_MS
 from airfare.protocol.transport.feed import Urgency
-from airfare.protocol.transport.message import CLOCK_WRAP_MS, MAX_LAGGARDS, MAX_WAIT_CS, HeldPulse, Laggard, Pulse
+from airfare.protocol.transport.message import MAX_LAGGARDS, MAX_WAIT_CS, HeldPulse, Laggard, Pulse
 from airfare.protocol.transport.peer import Peer
 from airfare.protocol.transport.peers import Peers
 
@@ -97,6 +98,11 @@ class Pulses:
     def holders_of_leases_ending_by(self, time: float) -> list[object]:
         leases = (lease for evidence in self._evidence.values() for lease in evidence.leases_ending_by(time))
         return [holder for lease in leases for holder in lease.holders]
+
+    def first_lease_end(self, latest: float) -> float:
+        """Returns when the next lease ends, if that is before `latest`."""
+        leases = (lease for evidence in self._evidence.values() for lease in evidence.leases_ending_by(latest))
+        return min([lease.ends_at for lease in leases if not lease.has_ended], default=latest)
 
     def count_flow(self, onward: Relays, source: Peer, hops_so_far: int, change: int) -> None:
         """Takes in that one more flow from `source`, or one fewer, follows this route."""

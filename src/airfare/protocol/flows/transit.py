@@ -20,7 +20,7 @@ from itertools import count
 from typing import Protocol, TypeAlias
 
 from airfare.model.stream import MAX_HOPS, DeadEnd
-from airfare.protocol.clock import Alarm
+from airfare.protocol.clock import Alarm, VitalAlarm
 from airfare.protocol.constants import SEAT_S
 from airfare.protocol.flows.constants import FLOWS_PER_STREAM, LONGEST_DROP_S, MAX_FLOWS, UNHEARD_BREAK_S
 from airfare.protocol.flows.flow import Flow
@@ -112,6 +112,8 @@ class Transit:
         self._hops: defaultdict[Peer, Counter[int]] = defaultdict(Counter)
         self._leeways: defaultdict[int, Leeway] = defaultdict(Leeway)  # by channel
         self._told_delays: dict[Peer, float] = {}  # of each next hop, as our routes have it
+        self._outlasting: dict[Flow, float] = {}  # the flows that go on beside a silent neighbour, and until when
+        self._patience = VitalAlarm(peers.clock, self._lose_patience)
         self._orphans: dict[tuple[str, str], list[Flow]] = {}  # by stream
 
     def __len__(self) -> int:
@@ -170,8 +172,8 @@ class Transit:
         """Steps a flow, and sends whatever has changed. `interrupted` reports a break that has already ended."""
         wiring, now, promised = self._flows[flow], self._clock.now, flow.promise.layers
         target = flow.target
-        joined_upstream = _is_joined_upstream(flow, wiring)
-        joined_downstream = target.link_is_up if target else flow.is_last_relay
+        joined_upstream = self._is_joined_upstream(flow, wiring)
+        joined_downstream = self._is_joined_downstream(flow, target) if target else flow.is_last_relay
         is_broken = not (joined_upstream and joined_downstream)
         is_cut_off = not joined_upstream or flow.ask.obstacle is Obstacle.BROKEN
         wiring.cut_off_at = min(wiring.cut_off_at, now) if is_cut_off else math.inf
@@ -189,6 +191,30 @@ class Transit:
         if target and not target.is_tail:
             self._send_ask(flow, wiring, target)
         self.listener.on_stepped(flow)
+
+    def _is_joined_upstream(self, flow: Flow, wiring: Wiring) -> bool:
+        """Whether the previous hop is there. A break ends only when it is heard: its link may be back without it."""
+        if wiring.upstream is None or flow.sender is None:
+            return wiring.upstream is not None
+        if wiring.cut_off_at < math.inf:
+            return not flow.sender.late
+        return flow.sender.alive or self._outlasts_silence(flow, flow.sender)
+
+    def _is_joined_downstream(self, flow: Flow, target: Peer) -> bool:
+        return target.link_is_up or bool(target.link and target.link.kbps and self._outlasts_silence(flow, target))
+
+    def _outlasts_silence(self, flow: Flow, neighbour: Peer) -> bool:
+        until = flow.outlasts_silence_until(neighbour)
+        if goes_on := self._clock.now < until:
+            self._outlasting[flow] = until
+            self._patience.by(until)
+        return goes_on
+
+    def _lose_patience(self) -> None:
+        due = [flow for flow, until in self._outlasting.items() if until <= self._clock.now]
+        self._outlasting = {flow: until for flow, until in self._outlasting.items() if until > self._clock.now}
+        self._patience.by(min(self._outlasting.values(), default=math.inf))
+        self._to_update.add([flow for flow in due if flow in self._flows])
 
     def _note_stop(self, flow: Flow, wiring: Wiring, was_cut_off_running: bool) -> None:
         """A claim holds airtime until a contact reports on it. So after a break, one that none reaches is made anew."""
@@ -509,13 +535,6 @@ class Transit:
             kbps = None if layers is None else terms.kbps(layers)
             self._outputs.append(Thin(terms.home, terms.name, terms.to, terms.port, flow.next_hop, layers, kbps))
             wiring.thinned = layers
-
-
-def _is_joined_upstream(flow: Flow, wiring: Wiring) -> bool:
-    """Whether the previous hop is there. A break ends only when it is heard: its link may be back without it."""
-    if wiring.upstream is None:
-        return False
-    return flow.sender is None or (flow.sender.alive if wiring.cut_off_at == math.inf else not flow.sender.late)
 
 
 def _identity(opened: Open) -> tuple[object, ...]:
