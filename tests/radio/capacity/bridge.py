@@ -19,10 +19,12 @@ class Bridge:
     def __init__(self, queue_bytes=15_000, claimed_kbps=20_000, burst_bytes=4500):
         self.true_kbps = self._claimed_kbps = claimed_kbps
         self.top_kbps, self.noise, self.rivals_kbps = LADDER[-1], 0.0, 0
+        self.way_back_s = 0.0  # for which receipts queue
         self.kbps = 0  # of the stream
         self._queue_bytes, self._burst_bytes = queue_bytes, burst_bytes
         self._ends = {name: Neighbourhood(name, [bytes(16)], Random(name).randbytes) for name in "ab"}
         self._random, self._serials, self._flying = Random(1), count(), []
+        self._returning = []
         self._steps = self._debt_bytes = self._unsent_bytes = self._heard_at = self._resumes_at = 0
         self.run(5)
 
@@ -61,8 +63,11 @@ class Bridge:
                 other.hear(now, name.encode(), frame.kind, frame.payload)
         while self._flying and self._flying[0][0] <= now:
             arrived_at, _, probe = heapq.heappop(self._flying)
-            for receipt in b.hear(now, b"a", probe.kind, probe.payload, now - arrived_at):
-                a.hear(now, b"b", receipt.kind, receipt.payload)
+            receipts = b.hear(now, b"a", probe.kind, probe.payload, now - arrived_at)
+            self._returning += [(now + self.way_back_s, receipt) for receipt in receipts]
+        while self._returning and self._returning[0][0] <= now:
+            receipt = self._returning.pop(0)[1]
+            a.hear(now, b"b", receipt.kind, receipt.payload)
         for probe in a.learn(now, {"b": self._claimed_kbps}, {}, self._allocate(now)):
             wait_s = self._enqueue(len(probe.payload) + HEADER_BYTES)
             if wait_s is not None and self._random.random() >= self.noise:

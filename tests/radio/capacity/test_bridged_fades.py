@@ -50,6 +50,15 @@ def test_a_next_layer_is_seldom_tried_if_a_shapers_burst_hides_the_fade_from_tra
     assert sum(bridge.run(1) > 0 for _ in range(300)) < 30
 
 
+@pytest.mark.parametrize("way_back_s", [0, 0.8, 1.5, 2.5])
+def test_a_link_that_is_cut_behind_a_queue_of_receipts_preempts_nothing_before_its_streams_stall(way_back_s):
+    bridge = Bridge(claimed_kbps=6000)
+    bridge.way_back_s = way_back_s
+    bridge.run(15)
+    bridge.noise = 1
+    assert all(bridge.run(0.5) == 0 and bridge.kbps for _ in range(30))
+
+
 def test_loss_with_no_queue_does_not_preempt_a_lone_stream():
     bridge = Bridge()
     bridge.noise = 0.2

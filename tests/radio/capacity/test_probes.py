@@ -34,11 +34,13 @@ def test_a_probe_that_is_overtaken_is_lost():
     assert pair.here.read(0.3).lost == 1
 
 
-def test_a_probe_that_is_not_answered_is_first_late_and_then_lost():
+def test_a_probe_that_is_not_answered_is_late_and_counts_as_lost_once_a_later_one_has_arrived():
     prober = Prober()
     prober.probe(0, nonce=1)
     assert prober.read(0.5).delay_s == 0.5
-    assert prober.read(GIVE_UP_S + 0.1).lost == 1
+    assert (prober.read(GIVE_UP_S + 0.1).delay_s, prober.read(GIVE_UP_S + 0.1).lost) == (GIVE_UP_S, 0)
+    prober.take(Prober().answer(3, prober.probe(3, nonce=2)))
+    assert prober.read(3.1).lost == 1
 
 
 def test_a_replayed_receipt_counts_for_nothing():

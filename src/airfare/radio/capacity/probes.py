@@ -85,8 +85,9 @@ class Prober:
                 self.has_met_a_queue |= self._lost > lost or self._delay_s > LONG_S
 
     def read(self, now: float) -> Reading:
-        self._give_up(sent_before=now - GIVE_UP_S)
-        waited_s = now - next(iter(self._out.values()), now)
+        """Silence counts as a wait, but never as loss: the link may be cut, or its receipts held up on the way back."""
+        self._out = {nonce: sent_at for nonce, sent_at in self._out.items() if sent_at > now - CLOCK_STEP_S}
+        waited_s = min(now - next(iter(self._out.values()), now), GIVE_UP_S)
         was_overdue, self.is_overdue = self.is_overdue, waited_s > OVERDUE_S
         if not was_overdue:
             self.has_met_a_queue = self._delay_s > LONG_S
