@@ -124,11 +124,13 @@ async def households_at_an_origin(stage: Stage) -> None:
         stage.observe(status == 410, f"after an operator's stop, the viewer got {status}")
 
         await asyncio.gather(*(_watch(stage, household, 2) for household in (2, 3)))
+        died_at = stage.now()
         async with stage.saboteur.dead(["a"]):
             await asyncio.sleep(IDLE_S + 10)
             statuses = [(await _get(stage, 4, "/health"))[0], await _watch(stage, 4, 1)]
             stage.observe(statuses == [503, 503], f"with no relay, the health check and a new viewer got {statuses}")
-        await asyncio.sleep(IDLE_S + 10)
+        backoff_s = stage.now() - died_at  # A player's TCP may wait for as long as the outage has lasted.
+        await asyncio.sleep(backoff_s + IDLE_S + 10)
         streams = await _streams(stage)
         stage.observe(not streams, f"viewers who left while the relay was down still have {streams}")
 
