@@ -7,6 +7,7 @@ import pytest
 
 from airfare.model.stream import State
 from airfare.protocol.constants import HOP_S, PROBE_S, SILENCE_S
+from airfare.protocol.flows.constants import LONGEST_SILENCE_S
 from airfare.protocol.transport.feed import Urgency
 from airfare_lab.audit import check
 from airfare_lab.scenario import Control, Crash, Pause, Resume
@@ -104,7 +105,8 @@ def test_an_eviction_that_is_being_saved_does_not_put_off_a_stall(faded, broken)
         hazards = Hazards(disks=(DiskTrouble("a", 5, 10, DiskState.FULL),))
         return next(rate.t for rate in rates(Simulation(scenario, hazards).finish(), "s") if not rate.kbps) - 6
 
-    assert max(seconds(n / 10) for n in range(-3, 14)) < PROBE_S + SUSPICION_S + 2 * HOP_S
+    most_s = PROBE_S + SUSPICION_S + 2 * HOP_S if len(broken) == 2 else LONGEST_SILENCE_S
+    assert max(seconds(n / 10) for n in range(-3, 14)) < most_s
 
 
 @pytest.mark.slow

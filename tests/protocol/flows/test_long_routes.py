@@ -106,7 +106,7 @@ def test_sixteen_hops_that_slow_down_to_1700_ms_carry_a_stream_until_a_break_and
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("hops", "slowed"), [(16, SLOWED), (8, Control(200, 0)), (3, Control(370, 0))])
+@pytest.mark.parametrize(("hops", "slowed"), [(16, SLOWED), (8, Control(200, 0)), (3, Control(530, 0))])
 def test_a_stream_whose_route_has_become_slow_keeps_only_its_base_layer_until_that_is_quick_again(hops, slowed):
     started = start(0, "a" + RELAYS[hops], ladder="news")
     simulation = Simulation(mesh(chain(RELAYS[: hops + 1]), started, control=QUICK[1], max_hops=hops, duration_s=100))

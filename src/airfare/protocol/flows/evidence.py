@@ -104,7 +104,7 @@ class Evidence:
 
     def take(self, pulse: Pulse) -> None:
         now, peer = self.peers.clock.now, self.peer
-        self._measure_the_hop(pulse.sent_ms)
+        self._measure_the_hop(pulse)
         at = self._date(pulse.sent_ms)
         self.whole_at = [at, *[at - waited / 100 for waited in pulse.waits_cs]]
         self.laggards = {(depth, tag): at - waited / 100 for depth, tag, waited in pulse.laggards}
@@ -167,14 +167,16 @@ class Evidence:
             return math.inf
         return min([*self.whole_at, *self.laggards.values()]) + LEASE_S - self.longest_lease * HOP_S
 
-    def _measure_the_hop(self, sent_ms: int) -> None:
-        """Polls the next hop if its pulses come late or early, and otherwise now and then."""
+    def _measure_the_hop(self, pulse: Pulse) -> None:
+        """Polls the next hop if its pulses come late, and now and then if leases or starts may depend on its delay."""
         now, peer = self.peers.clock.now, self.peer
         is_first = now > self.heard_at + LEASE_S
         has_slowed = self.heard_at > min(self._punctual_at + DRY_S, self._undelayed_at + LEASE_S)
-        has_quickened = now < self._due_at + self._passed_s(sent_ms) - LEAST_SAVING_S
+        has_quickened = now < self._due_at + self._passed_s(pulse.sent_ms) - LEAST_SAVING_S
         stands_s = REMEASURE_S if is_first or has_slowed or has_quickened else SPARE_STANDS_S
-        if not peer.gap_s and peer.trips.check_flight(now, stands_s):
+        is_on_a_long_path = peer.hops_from_home + len(pulse.waits_cs) > PROMISED_HOPS
+        matters = has_slowed or is_on_a_long_path or peer.trips.flight_s != HOP_S or peer.trips.is_old(now)
+        if matters and not peer.gap_s and peer.trips.check_flight(now, stands_s):
             peer.probe()
 
     def _outside_our_pause(self, whole_at: float, hops: int) -> float:

@@ -29,9 +29,8 @@ from airfare.protocol.encoding import tag_of
 from airfare.protocol.flows import constants as c
 from airfare.protocol.flows.constants import LEASE_S
 from airfare.protocol.flows.evidence import Evidence, Lease, Relays, promised_saving_s
-from airfare.protocol.transport.constants import CLOCK_WRAP_MS
 from airfare.protocol.transport.feed import Urgency
-from airfare.protocol.transport.message import MAX_LAGGARDS, MAX_WAIT_CS, HeldPulse, Laggard, Pulse
+from airfare.protocol.transport.message import MAX_LAGGARDS, MAX_WAIT_CS, HeldPulse, Laggard, Pulse, clock_reading
 from airfare.protocol.transport.peer import Peer
 from airfare.protocol.transport.peers import Peers
 
@@ -123,7 +122,7 @@ class Pulses:
     def pulse_for(self, peer: Peer) -> tuple[Pulse, Urgency]:
         """Returns the pulse for a datagram that is about to be sent, and how urgent that makes the datagram."""
         now = self._clock.now
-        sent_ms = int(1000 * now) % CLOCK_WRAP_MS
+        sent_ms = clock_reading(now)
         is_lossy = now < peer.missed_us_at + c.LOSSY_S
         held_cs = _centiseconds(self._peers.pace.hold_s)
         if (reader := self._readers.get(peer)) is None:
