@@ -615,8 +615,8 @@ def pause_while_a_saved_start_is_being_removed(simulation, request):
     while sum(any("/row/" in key for key in write.changes) for write in writes) < 2:  # its start, and its refusal
         assert simulation.now < 40
         wait(simulation, 0.01)
-    simulation.add(Pause(simulation.now, "a"), Resume(simulation.now + 3, "a"))
-    wait(simulation, 3.05)
+    simulation.add(Pause(simulation.now, "a"), Resume(simulation.now + 2, "a"))
+    wait(simulation, 2.05)
     assert [answer.result for answer in answers] == [Result.UNAVAILABLE]
 
 

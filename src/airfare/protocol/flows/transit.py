@@ -119,6 +119,10 @@ class Transit:
     def __len__(self) -> int:
         return len(self._flows)
 
+    @property
+    def carries_streams(self) -> bool:
+        return any(flow.wish.standing is Standing.ADMITTED for flow in self._flows)
+
     def open(self, opened: Open, ask: Ask, upstream: Upstream, sender: Peer | None = None) -> Flow:
         way = next_hop_of(opened, self.peers.name, self._next_hop, self.max_hops)
         flow = Flow(self.peers.name, way.next_hop, opened, ask, sender)
