@@ -292,15 +292,23 @@ def _air_changed(history: History, story: Story, since: float, until: float) -> 
     )
 
 
+def _was_interrupted(history: History, story: Story, since: float, until: float) -> bool:
+    """Whether a crash of its home has cut its start short. One that has a grant afterwards was admitted before that."""
+    crashes = [each for each in history.faults(since, until) if story.stream.home in each.restarted]
+    unanswered = [request for request in story.asked("start") if not request.status]
+    return any(request.sent < crash.began for request in unanswered for crash in crashes)
+
+
 def _contends(history: History, better: Story, story: Story, since: float, until: float) -> bool:
     """Whether a better stream may have been coming back, or moving, into one of this stream's groups."""
-    if not better.admitted < until or better.over < since:
+    is_back_from_a_crash = _was_interrupted(history, better, since - RESUME_S, until)
+    if not (better.admitted < until or is_back_from_a_crash) or better.over < since:
         return False
     if not history.route_steady(better.stream, since - RESUME_S, until):
         return True
     told = [sighting.grant.state for sighting in better.sightings if since <= sighting.t <= until]
     followed = [grant.state if grant else "stalled" for grant in better.during(max(since, better.followed), until)]
-    away = not {"stalled", "preempted"}.isdisjoint(told + followed * (better.followed < until))
+    away = is_back_from_a_crash or not {"stalled", "preempted"}.isdisjoint(told + followed * (better.followed < until))
     its_links = _own_links(history, better, since - RESUME_S, until)
     return away and not _links_near(history, story, since, until).isdisjoint(its_links)
 

@@ -45,7 +45,6 @@ class Clients:
         """Whether a start that is asked again says for how long it has waited, as the library's do."""
         self.headers: dict[str, str] = {}
         """For relays that ask for a token. Subscriptions carry none."""
-        self.unlisted: set[str] = set()
         """The relays whose streams are not being listed."""
         self.addresses: dict[str, str] = {}
         """On real routers, the address behind each relay to which households' streams go."""
@@ -138,8 +137,7 @@ class Clients:
 
     async def watch(self, relay: str) -> None:
         while True:
-            if relay not in self.unlisted:
-                await self.look(relay, "list")
+            await self.look(relay, "list")
             await self.look(relay, "status")
             await asyncio.sleep(1)
 

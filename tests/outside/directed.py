@@ -8,8 +8,7 @@ from itertools import pairwise
 
 from . import strangers, timely, viewers, web
 from .history import LEVER_S
-from .record import Stream
-from .rooftops import rooftops
+from .record import Expectation, Stream
 from .stage import Run, Stage
 from .timely import RESUME_S
 from .valley import Link, Valley, draw_valley, draw_wobble
@@ -331,56 +330,58 @@ ASKED_LATE: list[tuple[float, float | None]] = [(1.3, 10), (2.5, 60), (1.3, None
 async def _lose_a_start_in_a_crash(
     stage: Stage, trials: list[tuple[float, float | None]], hangs_up: bool = False
 ) -> None:
-    """Each trial says when the home dies, and how long after its restart the sender asks again, if it ever does.
-
-    Unless the sender hangs up at once, the home saves the start, and nobody lists it before it is asked again.
-    So those runs do without `airfare up`, whose map lists every stream.
-    """
+    """Each trial says when the home dies, and how long after its restart the sender asks again, if it ever does."""
     lost_oks = []
 
-    async def ask_again(stream: Stream, errand: int, late_s: float | None) -> None:
+    async def ask_again(stream: Stream, errand: int, late_s: float | None) -> bool | None:
         if late_s is None:
-            await asyncio.sleep(30)
-            return
+            return await asyncio.sleep(30)
         await asyncio.sleep(1 + late_s if late_s else 0)
-        asked_at = stage.now()
-        answer = await stage.clients.ask_patiently(stream, "start", stream.terms, errand)
-        has_no_air = answer.result == "refused" or answer.answer["grant"]["state"] == "stalled"
-        stage.observe(has_no_air, f"{stream.name} was admitted to a full link")
-        stage.in_time(stage.now() - asked_at, timely.ANSWER_S, f"the answer to {stream.name}")
-        if answer.result == "ok":
-            stage.meanwhile(stage.clients.follow(stream, shares_a_socket=True, shows_version=True))
+        with stage.within(timely.ANSWER_S, f"the answer to {stream.name}"):
+            return await stage.ask_to_start(stream, errand) is not None
 
     for trial, (crash_after_s, late_s) in enumerate(trials):
-        first = stage.name(f"first{trial}", "a", "c", BASE_ONLY, priority=1)
+        first, lost_ok = stage.name(f"first{trial}", "a", "c", BASE_ONLY, priority=1), None
         if hangs_up:
             errand = await stage.clients.ask_and_hang_up(first, "start", first.terms)
             await asyncio.sleep(crash_after_s - 0.1)
         else:
-            stage.clients.unlisted = set() if late_s is None else {"a"}
             errand, lost_ok = await stage.clients.ask_and_lose_the_answer(first, crash_after_s)
-            lost_oks.append(lost_ok)
         async with stage.saboteur.dead(["a"]):
             await asyncio.sleep(18)
             other = await stage.admit(f"other{trial}", "b", "c", BASE_ONLY)
             again = asyncio.create_task(ask_again(first, errand, late_s))
             await asyncio.sleep(1)
-        with stage.expecting([other], "active"):
-            await again
-            stage.clients.unlisted = set()
-            await asyncio.sleep(RESUME_S)
-        await asyncio.gather(stage.stop(other), stage.stop(first))
-        await asyncio.sleep(5)
-    assert hangs_up or any(await asyncio.gather(*lost_oks)), "no start is known to have been saved before its crash"
+        back_at, is_ok = stage.now(), await again
+        lost_oks.append(had_ok := lost_ok is not None and await lost_ok)
+        was_saved = await settle_interrupted_start(stage, first, other, back_at, had_ok)
+        stage.observe(is_ok in (None, was_saved), f"{first.name} was answered otherwise than it was listed")
+        stage.observe(not (hangs_up and was_saved), f"{first.name} was saved although its sender had hung up")
+    assert hangs_up or any(lost_oks), "no start is known to have been saved before its crash"
 
 
-@on(mesh(*chain("wab"), link("bc", 0.8)), launch=rooftops)
+async def settle_interrupted_start(stage: Stage, first: Stream, other: Stream, back_at: float, had_ok: bool) -> bool:
+    """Returns whether the start was saved. If so it has its rank, and otherwise it has disturbed nobody. Stops both."""
+    await asyncio.sleep(RESUME_S)
+    was_saved = had_ok or any(t > back_at for t in stage.listed_at(first, "active"))
+    if was_saved:
+        with stage.expecting([other], "preempted"):
+            await asyncio.sleep(3)
+        stage.observe(max(stage.listed_at(first, "active"), default=0) > stage.now() - 3, f"{first.name} does not run")
+    else:
+        stage.record.expectations.append(Expectation(other.name, back_at, stage.now(), ("active",)))
+    await asyncio.gather(stage.stop(other), stage.stop(first))
+    await asyncio.sleep(5)
+    return was_saved
+
+
+@on(mesh(*chain("wab"), link("bc", 0.8)))
 async def start_asked_again_after_a_crash(stage: Stage) -> None:
-    """Its home dies before, while or after saving it. It was never answered, so it loses its air to another."""
+    """Its home dies before, while or after saving it, and a stream of a lower rank gets its air meanwhile."""
     await _lose_a_start_in_a_crash(stage, ASKED_SOON)
 
 
-@on(mesh(*chain("wab"), link("bc", 0.8)), launch=rooftops)
+@on(mesh(*chain("wab"), link("bc", 0.8)))
 async def start_asked_again_much_later(stage: Stage) -> None:
     """The same, with a sender that stays away for longer than an answer may take."""
     await _lose_a_start_in_a_crash(stage, ASKED_LATE)
@@ -399,7 +400,7 @@ async def start_asked_again_long_after_a_hang_up(stage: Stage) -> None:
 
 @on(mesh(*chain("wab"), link("bc", 0.8)))
 async def start_listed_and_asked_again(stage: Stage) -> None:
-    """It is saved and listed, but its `ok` is lost. After the crash it must evict nobody, and be answered in time."""
+    """It is saved and listed, but its `ok` is lost. After the crash it has its rank, and is answered in time."""
     for trial, late_s in enumerate([0, 2, 10]):
         first = stage.name(f"first{trial}", "a", "c", BASE_ONLY, priority=1)
         errand, lost_ok = await stage.clients.ask_and_lose_the_answer(first, 4)
@@ -408,16 +409,12 @@ async def start_listed_and_asked_again(stage: Stage) -> None:
             await asyncio.sleep(18)
             other = await stage.admit(f"other{trial}", "b", "c", BASE_ONLY)
             await asyncio.sleep(1)
-        with stage.expecting([other], "active"):
-            await asyncio.sleep(1 + late_s)
-            asked_at, again = stage.now(), stage.meanwhile(stage.ask_to_start(first, errand))
-            await asyncio.wait([again], timeout=2 * timely.ANSWER_S)
-            stage.in_time(stage.now() - asked_at, timely.ANSWER_S, f"the answer to {first.name}")
-        await stage.stop(other)
-        stage.observe(await again is not None, f"{first.name} was refused after it had been listed")
-        await stage.expect_active([first], after_s=RESUME_S, for_s=2)
-        await stage.stop(first)
-        await asyncio.sleep(5)
+        back_at = stage.now()
+        await asyncio.sleep(1 + late_s)
+        with stage.within(timely.ANSWER_S, f"the answer to {first.name}"):
+            is_ok = await stage.ask_to_start(first, errand) is not None
+        stage.observe(is_ok, f"{first.name} was refused after it had been listed")
+        await settle_interrupted_start(stage, first, other, back_at, had_ok=True)
 
 
 async def _admit_after_a_long_recovery(stage: Stage, to: str, back_at: float) -> Stream:

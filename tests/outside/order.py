@@ -9,7 +9,7 @@ from functools import partial
 
 from . import web
 from .access import FULL, lock
-from .directed import BASE_ONLY, NEWS, chain, enter, link, mesh
+from .directed import BASE_ONLY, NEWS, chain, enter, link, mesh, settle_interrupted_start
 from .record import Fault, Stream
 from .rooftops import rooftops
 from .stage import Run, Stage
@@ -156,15 +156,13 @@ async def _lose_an_answer_in_a_crash(stage: Stage, comes_back: str) -> None:
             await asyncio.sleep(18)
             other = await stage.admit(f"other{trial}", "b", "c", BASE_ONLY)
             await asyncio.sleep(1)
-        with stage.expecting([other], "active"):
-            await asyncio.sleep(3)
-            if comes_back == "asking":
-                stage.meanwhile(stage.ask_to_start(first, errand))
-            else:
-                stage.meanwhile(stage.clients.follow(first, shares_a_socket=False, shows_version=True))
-            await asyncio.sleep(RESUME_S + 3)
-        await asyncio.gather(stage.stop(other), stage.stop(first))
-        await asyncio.sleep(5)
+        back_at = stage.now()
+        await asyncio.sleep(3)
+        if comes_back == "asking":
+            stage.meanwhile(stage.ask_to_start(first, errand))
+        else:
+            stage.meanwhile(stage.clients.follow(first, shares_a_socket=False, shows_version=True))
+        await settle_interrupted_start(stage, first, other, back_at, await lost_ok)
     assert await lost_ok, "the last start was not saved before its crash"
 
 
