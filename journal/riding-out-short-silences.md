@@ -31,7 +31,7 @@ A true refusal comes up to 3 s later. If the relays' own delays keep a route ove
 **The problem.** A silence of 1.05 s broke every path, and the paused relay then started afresh, which broke them again. A sender stalled itself after the same time.
 
 **The rule.** The failure detector is unchanged, so stewards are replaced as soon as before. But at its timeout an admitted stream only falls to its base layer. It stalls 1.75 s after the neighbour's last datagram left, less the way home.
-A relay that carries streams starts afresh only after 2.1 s. A sender falls to its base layer after 0.75 s, and the home lets it wait for up to 1.75 s, as far as its leases last.
+A relay that carries streams starts afresh only after that time too. A sender falls to its base layer after 0.75 s, and the home lets it wait for up to 1.75 s, as far as its leases last.
 
 Runs with a stall, of seven moments, on four hops:
 
@@ -52,7 +52,7 @@ Eight pauses of 0.9 s in a row on eight slow hops stall 2 runs of 12, against ab
 **Wrong guesses.**
 
 - The sender's fall and return first kept their grant's version. But a program that applies only higher versions would have ignored both. A grant above the base layer now leaves seven versions spare.
-- Every relay first carried on through a pause of 2.1 s. A steward that did so after 1.3 s, in a crowd of starts, made 50 of them late instead of 3. That was not traced further. A relay with no stream has nothing to lose, so it starts afresh as before.
+- Every relay first carried on through a pause of 2.1 s. After 2 s, a home then resumed a stream on an offer that had waited in its socket, and stalled it again. A steward that did so after 1.3 s, in a crowd of starts, made 50 of them late instead of 3. That was not traced further. A relay with no stream has nothing to lose, so it starts afresh as before.
 
 ## A cut behind a sender's queue
 

@@ -7,7 +7,7 @@ from tests.protocol.meshes import ask, wait
 
 
 def test_a_home_whose_count_of_grants_runs_out_gives_rising_versions_and_still_restarts(monkeypatch):
-    monkeypatch.setattr("airfare.protocol.ledger.quorums.MAX_COUNT", 10)
+    monkeypatch.setattr("airfare.protocol.ledger.quorums.MAX_COUNT", 10 * (1 + stream.SPARE_VERSIONS))
     simulation = play(star("d", *STARTS, *crash(40, "h"), *restart(41, "h")))
     simulation.run_until(5)
     versions = []
