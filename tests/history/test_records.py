@@ -40,7 +40,7 @@ class Evening(Towers):
 
 
 def test_each_household_is_told_its_own_limit():
-    evening = Evening(StatedLink("north", mbps=12), StatedLink("south", mbps=100), StatedLink("east"))
+    evening = Evening(StatedLink("north", mbps=12), StatedLink("south", mbps=100), StatedLink("east", mbps=20))
     [crowded, *_], [light] = evening.add("north", 4), evening.add("north", kbps=300)
     [planned], [weak], [far] = evening.add("south", ceiling_kbps=5000), evening.add("east"), evening.add("south")
     evening.tree.tell(evening.household(weak), Figures(4000, 4000, 1000))
