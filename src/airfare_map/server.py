@@ -30,7 +30,8 @@ from airfare_map import clock, memory
 from airfare_map.crawler import Crawler, NoAnswer
 from airfare_map.directory import Directory, Relay
 from airfare_map.positions import Positions
-from airfare_map.view import TAIL_MARK, view
+from airfare_map.towers import TAIL_MARK
+from airfare_map.view import view
 
 PAGE = Path(__file__).with_name("page")
 SAMPLE_S = 1.0
@@ -39,7 +40,7 @@ TIDY_EVERY_S = 60
 DETAILS_FRESH_S = 3.0  # however many pages ask for the same details, the relay is asked no more often than this
 MAX_DETAILS = 16  # different ones in that time
 MAX_SEARCHED = 8  # relays that are asked for a household
-HISTORY_DAYS = "1", "7", "30", "365"
+HISTORY_DAYS = "0.125", "1.0", "7.0", "30.0", "365.0"
 VISITORS = Public(most=256, most_an_address=256)  # connections, which may all come from one proxy
 
 Answer = TypeVar("Answer")
@@ -178,7 +179,7 @@ class MapServer:
             raise BadRequest(f"expected one of {', '.join(HISTORY_DAYS)}", "days")
         what, now = request.match_info["what"], math.ceil(time.time() / 60) * 60
         query = {key: request.query[key] for key in ("search", "link") if key in request.query}
-        times = {"since": now - int(days) * 86_400, "until": now}
+        times = {"since": now - round(float(days) * 86_400), "until": now}
         path = f"/v1/history/{what}?{urlencode(query | times, errors='replace')}"
         shape: Any = Worst if what == "worst" else Series
         response = json_response({"now": now, "answer": await self._ask(self._find(request, "home"), path, shape)})

@@ -5,15 +5,16 @@ from collections.abc import Iterator, Mapping
 
 from msgspec import Struct
 
+from airfare.model.gate import GateLink
 from airfare.model.status import SettingsStatus
 from airfare.model.stream import State
 from airfare.model.summary import NOT_SURVEYED, Contact, LinkSummary, Location, Plain
 from airfare_map.directory import Directory, Health, Relay, host_of
 from airfare_map.positions import Positions
+from airfare_map.towers import TAIL_MARK, Branch, branches, load_of
 
 NO_API = "Its API is not open to the mesh. Set api.host and api.read_token_file in its configuration."
 DOUBTED = "A neighbour has just lost it, and the map is waiting for its answer."
-TAIL_MARK = " » "  # between a relay's name and its tail's. No name has it, since names are ASCII.
 UNKNOWN = "unknown"  # the state of a stream whose first relay cannot be read
 
 
@@ -47,6 +48,7 @@ class LinkView(Struct, frozen=True, omit_defaults=True):
     plain: Plain = Plain.NO  # For a tail, `b` is no relay.
     unknown: bool = False  # It shows no load, but an unreadable end, or households without a gate, may be using it.
     only_from: str | None = None  # The capacity is of the direction from this end, since the other cannot be read.
+    gated: GateLink | None = None  # what a gate says of it, if it is one of that gate's stated links
 
 
 class StreamView(Struct, frozen=True, omit_defaults=True):
@@ -79,17 +81,22 @@ def view(now: float, directory: Directory, positions: Positions) -> View:
     healths = {name: directory.health(relay) for name, relay in directory.relays.items()}
     summaries = [relay.summary for relay in directory.relays.values() if relay.summary]
     ends: defaultdict[tuple[str, str], dict[str, LinkSummary]] = defaultdict(dict)
+    gates = [(each.name, each.gate.report) for each in summaries if each.gate and _current(healths[each.name])]
+    towers = {tail: branch for name, report in gates for tail, branch in branches(name, report, healths)}
     for summary in summaries:
         for link in summary.links:
             if link.plain is Plain.TAIL:
-                ends[summary.name, summary.name + TAIL_MARK + link.to][summary.name] = link
+                if (tail := summary.name + TAIL_MARK + link.to) not in towers:
+                    ends[summary.name, tail][summary.name] = link
             elif link.to in healths:
                 ends[min(summary.name, link.to), max(summary.name, link.to)][summary.name] = link
     return View(
         t=now,
         relays=[_relay(now, relay, healths[name], positions) for name, relay in directory.relays.items()],
-        links=[_link(a, b, reports, healths) for (a, b), reports in ends.items()],
-        streams=[stream for name, relay in directory.relays.items() for stream in _streams(relay, healths[name])],
+        links=[_link(a, b, reports, healths) for (a, b), reports in ends.items()] + list(map(_branch, towers.values())),
+        streams=[
+            stream for name, relay in directory.relays.items() for stream in _streams(relay, healths[name], towers)
+        ],
     )
 
 
@@ -156,12 +163,23 @@ def _link(a: str, b: str, reports: Mapping[str, LinkSummary], healths: Mapping[s
     )
 
 
-def _streams(relay: Relay, health: Health) -> Iterator[StreamView]:
+def _branch(branch: Branch) -> LinkView:
+    way = branch.fuller
+    ends, load = (branch.near, branch.places[-1]), load_of(way) if way.capacity_kbps else None
+    return LinkView(
+        *ends, None, way.capacity_kbps, load=load, plain=Plain.TAIL, unknown=load is None, gated=branch.link
+    )
+
+
+def _streams(relay: Relay, health: Health, towers: Mapping[str, Branch]) -> Iterator[StreamView]:
     """A relay that is cut off from the map may still be serving its streams, so the map does not call them stalled."""
     listed = relay.summary.streams if relay.summary else ()
     known, unknown = (listed, relay.left_out) if _current(health) else ((), listed + relay.left_out)
     for each in known:
-        path = (*each.path, each.path[-1] + TAIL_MARK + each.tail) if each.path and each.tail else each.path
+        path = each.path
+        if path and each.tail:
+            tail = path[-1] + TAIL_MARK + each.tail
+            path += towers[tail].places if tail in towers else (tail,)
         rate = each.kbps, each.layer, each.layers
         yield StreamView(relay.name, each.name, each.to, each.state, *rate, path)
     for each in unknown:

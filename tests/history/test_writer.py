@@ -137,3 +137,9 @@ def test_nothing_is_written_if_no_days_are_kept(path):
     with closing(Recorder(path, HistorySettings(days=0))) as recording:
         record(recording, range(3))
     assert not list(path.parent.iterdir())
+
+
+def test_a_listed_household_with_no_record_was_idle(path):
+    write(path, [minute(0)])
+    idle = asyncio.run(Reader().series(path, Subject(Kind.HOUSEHOLD, "10.9.0.0/24"), MINUTE, 0, 2 * MIDNIGHT, "barn"))
+    assert (idle.name, [each.down.kbps for each in idle.periods]) == ("barn", [0])

@@ -28,7 +28,9 @@ class History:
     async def of_household(self, request: web.Request) -> Series:
         if len(found := await self._complaints.find(request.query.get("search", ""))) != 1:
             raise BadRequest(choice_words(found), "search")
-        return await self._series(request, Subject(Kind.HOUSEHOLD, found[0].prefixes[0]))
+        name, prefix = found[0].name, found[0].prefixes[0]
+        is_listed = prefix in self._settings.households.by_prefix
+        return await self._series(request, Subject(Kind.HOUSEHOLD, prefix), name if is_listed else None)
 
     async def of_link(self, request: web.Request) -> Series:
         return await self._series(request, Subject(Kind.LINK, request.query.get("link", "")))
@@ -41,11 +43,11 @@ class History:
         with self._file() as path:
             return await self._reader.busiest_hour(path, *_times_of(request, WEEK))
 
-    async def _series(self, request: web.Request, subject: Subject) -> Series:
+    async def _series(self, request: web.Request, subject: Subject, idle_name: str | None = None) -> Series:
         since, until = _times_of(request, DAY)
         span_s = finest_span_s(self._settings.config.history, time.time(), since, until)
         with self._file() as path:
-            return await self._reader.series(path, subject, span_s, since, until)
+            return await self._reader.series(path, subject, span_s, since, until, idle_name)
 
     @contextmanager
     def _file(self) -> Iterator[Path]:

@@ -109,7 +109,7 @@ class Records:
                 if plan_kbps < math.inf:
                     _add_plan(sums, way, plan_kbps, share.use_kbps, seconds)
                 is_under_plan = share.is_busy and share.use_kbps < SATURATED * plan_kbps
-                if is_under_plan and (hold := _hold_on(share, bottlenecks[direction][link])):
+                if is_under_plan and (hold := _hold_on(share, plan_kbps, bottlenecks[direction][link])):
                     self._add_hold(sums, way, hold, seconds)
                     if hold.is_between_relays:
                         hops[hold.name, way].append(share)
@@ -179,9 +179,9 @@ def _add_plan(sums: Sums, way: int, plan_kbps: float, use_kbps: float, seconds: 
     sums.figures[way + _AT_PLAN_S] += seconds * (use_kbps >= SATURATED * plan_kbps)
 
 
-def _hold_on(share: Share, bottleneck: _Bottleneck | None) -> _Hold | None:
+def _hold_on(share: Share, plan_kbps: float, bottleneck: _Bottleneck | None) -> _Hold | None:
     """What holds back a busy household that is under its plan. Any lower ceiling is then its own radio's."""
-    if share.use_kbps >= SATURATED * share.ceiling_kbps:
+    if share.use_kbps >= FULL * share.ceiling_kbps and share.ceiling_kbps < plan_kbps:
         return _Hold(OWN_RADIO, share.ceiling_kbps)
     holds = []
     if bottleneck:
@@ -190,7 +190,13 @@ def _hold_on(share: Share, bottleneck: _Bottleneck | None) -> _Hold | None:
         equal_kbps = HEADERS * share.weight * share.quoted.equal_kbps
         holds.append(_Hold(" > ".join(hop), min(share.most_kbps, equal_kbps), is_between_relays=True))
     tightest = min(holds, key=lambda each: each.share_kbps, default=None)
-    return tightest if tightest and share.use_kbps >= HELD * tightest.share_kbps else None
+    return tightest if tightest and _wants_more(share, tightest.share_kbps) else None
+
+
+def _wants_more(share: Share, share_kbps: float) -> bool:
+    """A call wants only its own rate, but whatever else uses much of the rest would take more."""
+    other_kbps = share.use_kbps - share.calls_kbps
+    return share.calls_kbps > share_kbps or other_kbps >= max(HELD * (share_kbps - share.calls_kbps), ACTIVE_KBPS)
 
 
 def _add_hop(sums: Sums, way: int, shares: list[Share], curves: Curves, seconds: float) -> None:

@@ -62,7 +62,14 @@ def _link(link: Link) -> GateLink:
         )
         for group, meter in zip(link.groups, link.meters, strict=True)
     )
-    return GateLink(link.hop.name, link.parent.hop.name if link.parent else None, down, up, round(link.panel.loss, 3))
+    return GateLink(
+        link.hop.name,
+        link.parent.hop.name if link.parent else None,
+        down,
+        up,
+        round(link.panel.loss, 3),
+        link.hop.is_stated,
+    )
 
 
 def _payload_kbps(frames_kbps: float) -> int | None:

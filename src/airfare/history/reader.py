@@ -24,6 +24,7 @@ MOST_HOURS = 8 * 24  # from which the worst are added up. A longer time is added
 TURN_ROWS = 32  # about 2 ms
 LEAST_HOUR_S = 600  # that must have been recorded for an hour to be the busiest
 SUFFERING = {Kind.LINK: Figure.HOUSEHOLD_S, Kind.HOUSEHOLD: Figure.CONGESTED_S}
+NO_BLOCK = -1
 ONE_BLOCK = """
     SELECT start, seconds, data FROM periods LEFT JOIN blocks ON period = id AND number = ?
     WHERE span = ? AND start > ? - span AND start < ? ORDER BY start
@@ -59,18 +60,21 @@ class Reader:
     def __init__(self) -> None:
         self._one_at_a_time = asyncio.Lock()
 
-    async def series(self, path: Path, subject: Subject, span_s: int, since: float, until: float) -> Series:
+    async def series(
+        self, path: Path, subject: Subject, span_s: int, since: float, until: float, idle_name: str | None = None
+    ) -> Series:
+        """With `idle_name`, the subject is known to exist, and has been idle if it has no record."""
         async with self._reading(path) as file:
             subjects = await file.subjects()
             number = next((number for number, each in subjects.items() if each[:2] == subject), None)
-            if number is None:
+            if number is None and idle_name is None:
                 raise NoHistory(f"the history has no {subject.kind} {subject.key}")
-            block, place = divmod(number, BLOCK)
+            block, place = divmod(NO_BLOCK * BLOCK if number is None else number, BLOCK)
             periods = []
             async for start, seconds, packed in file.blocks(block, span_s, since, until):
                 figures, causes = packed.row(place) if packed else ([0.0] * WIDTH, {})
                 periods.append(period_of(start, seconds, figures, causes, file.name_of))
-            return Series(subjects[number].name, span_s, periods)
+            return Series(subjects[number].name if number else idle_name or "", span_s, periods)
 
     async def worst(self, path: Path, since: float, until: float, count: int) -> Worst:
         span_s = HOUR if until - since <= MOST_HOURS * HOUR else DAY
@@ -80,7 +84,7 @@ class Reader:
             worst_first = sorted(suffering, key=suffering.__getitem__, reverse=True)
             ranked = {kind: [each for each in worst_first if subjects[each].kind == kind][:count] for kind in Kind}
             totals = await _totals(file, {each: kind for kind in Kind for each in ranked[kind]}, span_s, since, until)
-            rows = await file.fetch(ONE_BLOCK, -1, span_s, since, until)
+            rows = await file.fetch(ONE_BLOCK, NO_BLOCK, span_s, since, until)
             first, seconds = rows[0][0] if rows else 0, sum(row[1] for row in rows)
 
             def sufferer(number: int) -> Sufferer:

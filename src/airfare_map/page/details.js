@@ -78,12 +78,12 @@ class Overview {
       ${unapplied.length > 0 && html`<h3>Settings not in force</h3>${remarks(unapplied, "unapplied")}`}
       ${historyLinks(answered)}
       <h3>Fullest links</h3>
-      ${table(["link", "load", "price"], links.slice(0, 6).map((link) => [linkLink(link.a, link.b), loadOf(link), priceOf(link)]))}
+      ${table(["link", "load", "price"], links.slice(0, 6).map((link) => [link.gated ? html`<a href="${address("link", link.a, link.b)}"><bdi>${link.gated[0]}</bdi></a>` : linkLink(link.a, link.b), loadOf(link), priceOf(link)]))}
       <h3>Versions</h3>${census("version", answered.map(({ version }) => version))}
       <h3>Fingerprints</h3>${census("keys, the signing one first", answered.map(({ keys }) => keys?.join(" ")), "key ")}
       ${census("common settings", answered.map(({ common }) => common), "settings ")}
       <p class="soft">Links that interfere with each other share their airtime as a <b>group</b>. A link's <b>load</b> is the share of
-        airtime that is reserved in its fullest group, and airfare keeps it at or under 95%. Its <b>price</b> rises as
+        airtime that is reserved in its fullest group, and airfare keeps it at or under 95%. Behind a gate, it is the share of the link's capacity that is in use. Its <b>price</b> rises as
         streams compete for that airtime, so a high price shows where more capacity would help most.</p>`);
   }
 }
@@ -91,6 +91,7 @@ class Overview {
 class LinkPanel {
   details = null;
   pointedAt = 0;
+  #charts;
 
   get marked() {
     const [link, group] = [this.mesh.link(...this.names), this.details?.groups[this.pointedAt]];
@@ -102,7 +103,14 @@ class LinkPanel {
     return [...new Set(links.map(([a, b]) => this.mesh.link(a, b) ?? this.mesh.link(a, a + TAIL_MARK + b)))].filter(Boolean);
   }
 
+  /** A gate's stated link has a history, and no groups to ask for. */
+  get charts() {
+    const { b, gated } = this.mesh.link(...this.names) ?? {};
+    return gated && (this.#charts ??= new Charts("link", { home: b.split(TAIL_MARK)[0], link: gated[0] }));
+  }
+
   async fetch() {
+    if (this.charts) return this.charts.fetch();
     const [a, b] = this.names;
     this.details = await ask("api/link", { a, b });
   }
@@ -110,6 +118,7 @@ class LinkPanel {
   show() {
     const link = this.mesh.link(...this.names);
     if (!link) return show($("#details"), [heading("Link"), html`<p class="soft">No relay reports this link.</p>`]);
+    if (link.gated) return this.#showGated(link);
     const { guess_kbps, groups } = this.details ?? {};
     const streams = this.mesh.crossing(link);
     const groupRow = (group, index) => [
@@ -130,6 +139,16 @@ class LinkPanel {
       ${groups?.length ? table(["shaded on the map", "load", "price"], groups.map(groupRow), 8)
         : html`<p class="soft">${link.channel === NOT_SURVEYED ? "It has none, because no stream crosses it. Its households are still held to its capacity." : link.unknown ? "They are unknown, because the map cannot read one of its relays." : groups ? "A link joins groups only while it carries a stream." : "Asking its relays…"}</p>`}
       <h3>Streams on it</h3>${streamTable(streams)}`);
+  }
+
+  #showGated(link) {
+    const [name, , down, up] = link.gated;
+    const words = ([capacity, isLearned, , , households, stated, rate]) =>
+      `${mbps(rate)} of ${capacity ? mbps(capacity) : "an unknown capacity"}${isLearned && stated ? `, which is stated as ${mbps(stated)}` : ""}, for ${count(households, "busy household")}`;
+    show($("#details"), html`${heading(html`Link <bdi>${name}</bdi>`)}
+      ${facts([["Load", loadOf(link)], ["Down", words(down)], ["Up", words(up)]])}
+      ${this.charts.markup}<h3>Streams on it</h3>${streamTable(this.mesh.crossing(link))}`);
+    this.charts.draw();
   }
 }
 

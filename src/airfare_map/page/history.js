@@ -7,15 +7,18 @@ import { heading, table } from "./parts.js";
 import { address, button, duration, mbps, percent } from "./words.js";
 
 const DAY_S = 86400;
+const HOUR_STYLE = { weekday: "short", hour: "2-digit", minute: "2-digit" };
 const FRESH_MS = 60000; // A gate writes once a minute.
-const CHOICES = { days: { 1: "Day", 7: "Week", 30: "Month", 365: "Year" }, way: { down: "Down", up: "Up" } };
+const CHOICES = { days: { "0.125": "3 h", "1.0": "Day", "7.0": "Week", "30.0": "Month", "365.0": "Year" }, way: { down: "Down", up: "Up" } };
 
 /** What the reader has chosen. It holds from one panel to the next. */
-export const chosen = { days: "1", way: "down" };
+export const chosen = { days: "1.0", way: "down" };
 
 const choices = (key) => Object.entries(CHOICES[key]).map(([value, label]) => button("history", label, { key, value }, value === chosen[key] ? "main" : ""));
 
 const worse = ({ down, up }) => ((up.congested_s ?? 0) > (down.congested_s ?? 0) ? up : down);
+
+const way = (period) => worse(period) === period.up && ", uploads";
 
 const OWN_RADIO = "its own radio";
 
@@ -131,12 +134,13 @@ export class WorstPanel {
 
   show() {
     const [[home], { answer, excuse }] = [this.names, this.question];
-    const linkRow = ({ key, total }) => {
+    const linkRow = ({ key, total, worst_at }) => {
       const { congested_s, congested_kbps, gain_kbps = 0 } = worse(total);
-      return [hopLink(home, key), duration(congested_s), mbps(congested_kbps), percent((gain_kbps * total.seconds) / (congested_kbps * congested_s))];
+      const when = new Date(1000 * worst_at).toLocaleString("en-GB", answer.span_s < DAY_S ? HOUR_STYLE : { dateStyle: "medium", timeZone: "UTC" });
+      return [[hopLink(home, key), way(total), html`<br><span class="soft">worst: ${when}</span>`], duration(congested_s), mbps(congested_kbps), percent((gain_kbps * total.seconds) / (congested_kbps * congested_s))];
     };
     const householdRow = ({ key, name, total }) =>
-      [html`<a href="${address("household", home, key)}"><bdi>${name}</bdi></a>`, duration(worse(total).congested_s), hopLink(home, worse(total).limited_by)];
+      [html`<a href="${address("household", home, key)}"><bdi>${name}</bdi></a>`, duration(worse(total).congested_s), [hopLink(home, worse(total).limited_by), way(total)]];
     show($("#details"), html`${heading(`Most congested behind ${home}`)}<div class="row">${choices("days")}</div>
       ${answer ? html`<h3>Links</h3>${table(["link", "full for", "at", "gain if doubled"], answer.links.map(linkRow))}
         <h3>Households</h3>${table(["household", "held back for", "by"], answer.households.map(householdRow))}` : excuse}`);

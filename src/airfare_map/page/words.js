@@ -44,7 +44,7 @@ export const loadOf = (link) => (link.broken ? html`<span class="bad">broken</sp
 export const capacityOf = ({ capacity_kbps, only_from }) =>
   capacity_kbps === null ? "unknown" : mbps(capacity_kbps) + (only_from ? ` from ${only_from}, unknown the other way` : "");
 
-export const priceOf = (link) => (link.unknown ? "unknown" : link.price.toFixed(2));
+export const priceOf = (link) => (link.gated ? "" : link.unknown ? "unknown" : link.price.toFixed(2));
 
 export const healthOf = ({ health }) => html`<span class="${health}">${HEALTHS[health]}</span>`;
 
