@@ -26,6 +26,11 @@ def test_a_time_means_the_last_that_has_passed(text, meant):
     assert parse_time(text, SUNDAY_NOON) == meant
 
 
+@pytest.mark.parametrize(("text", "day"), [("11:30", 10), ("9:00", 11), ("sunday 9:00", 17), ("tomorrow 13:00", 11)])
+def test_a_meeting_is_booked_for_the_first_time_at_which_it_is_not_over(text, day):
+    assert parse_time(text, SUNDAY_NOON, coming_after=datetime(2027, 1, 10, 10)).day == day
+
+
 @pytest.mark.parametrize("text", ["", "25:00", "someday 20:00", "last night"])
 def test_what_is_no_time_is_refused(text):
     with pytest.raises(ValueError):

@@ -36,7 +36,8 @@ def add(
 ) -> None:
     """Book a meeting. It is refused if a link could not carry all the viewers that may be behind it."""
     try:
-        since = datetime.now() if at == "now" else parse_time(at, datetime.now(), is_coming=True)
+        earliest = datetime.now() - timedelta(hours=min(hours, 12))  # The meeting may have begun already.
+        since = datetime.now() if at == "now" else parse_time(at, datetime.now(), coming_after=earliest)
         times = {"since": int(since.timestamp()), "until": int((since + timedelta(hours=hours)).timestamp())}
     except (ValueError, OverflowError):
         fail(f"--at: expected now, or a time such as {COMING_EXAMPLES}")

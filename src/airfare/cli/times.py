@@ -9,16 +9,19 @@ COMING_EXAMPLES = '"19:00", "tomorrow 19:00", "friday 19:30" or "2027-01-15 19:0
 DAYS_BACK = {"tomorrow": -1, "today": 0, "yesterday": 1}
 
 
-def parse_time(text: str, now: datetime, *, is_coming: bool = False) -> datetime:
-    """A time of day, with a weekday or none, means the last one that has passed, or the next. Raises ValueError."""
+def parse_time(text: str, now: datetime, *, coming_after: datetime | None = None) -> datetime:
+    """A time of day, with a weekday or none, means the last one that has passed, or the first after a time.
+
+    Raises ValueError.
+    """
     if not (match := re.fullmatch(r"(?:([a-z]+) +)?(\d\d?):(\d\d)", text.strip().lower())):
         return datetime.fromisoformat(text.strip())
     day, today = match[1], datetime.combine(now, time(int(match[2]), int(match[3])))
     if day in DAYS_BACK:
         return today - timedelta(DAYS_BACK[day])
-    for each in (today + timedelta(days if is_coming else -days) for days in range(8)):
+    for each in (today + timedelta(days - 1 if coming_after else -days) for days in range(9)):
         names = calendar.day_name[each.weekday()].lower(), calendar.day_abbr[each.weekday()].lower()
-        if (each > now) == is_coming and day in (None, *names):
+        if (each > coming_after if coming_after else each <= now) and day in (None, *names):
             return each
     raise ValueError(f"{day} is not a day")
 

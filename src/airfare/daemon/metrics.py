@@ -36,7 +36,7 @@ GATE_LINK_FIGURES = {
     "capacity_kbps": "Its stated or learned capacity",
     "delay_ms": "The delay in its own queue",
     "price": "Its price, which is above 0 while it is congested",
-    "households": "Busy households behind it, by their weights",
+    "households": "Busy households behind it",
 }
 TALLIES = {
     "sent_bytes": "Control payload sent; a send to all neighbours counts once",

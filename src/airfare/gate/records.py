@@ -228,5 +228,5 @@ def _add_group(sums: Sums, way: int, group: Group, curves: Curves, mbit: float, 
     if is_full(group):
         figures[way + _CONGESTED_S] += seconds
         figures[way + _CONGESTED_MBIT] += group.part * capacity_mbit
-        figures[way + _HOUSEHOLD_S] += group.weights * seconds
+        figures[way + _HOUSEHOLD_S] += group.busy * seconds
         figures[way + _GAIN_MBIT] += doubling_gain_kbps(group, curves) * PAYLOAD_MBIT * seconds

@@ -50,7 +50,7 @@ def _link(link: Link) -> GateLink:
             group.capacity.kbps < group.capacity.stated_kbps,
             round((group.load.kbps + group.all_streams_kbps) / PACE_HEADERS),
             float(f"{group.price:.3g}"),
-            round(group.weights),
+            group.busy,
             _payload_kbps(group.capacity.stated_kbps),
             round(meter.kbps / PACE_HEADERS),
             None if meter.delay_s is None else round(1000 * meter.delay_s, 1),

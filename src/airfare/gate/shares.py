@@ -48,6 +48,7 @@ class Group:
     load: Load = field(default_factory=Load)
     all_streams_kbps: float = 0
     weights: float = 0  # of the busy households
+    busy: int = 0  # how many they are
     _capacities: deque[float] = field(default_factory=lambda: deque(maxlen=SETTLED_STEPS))
 
     @property
@@ -147,7 +148,7 @@ def reprice(groups: list[Group], busy: Iterable[Share], curves: Curves, seconds:
 def measure(groups: list[Group], busy: Iterable[Share]) -> None:
     """A group's load is what its households use within their shares. Beyond those, they only fill what is left."""
     for group in groups:
-        group.load, group.weights = Load(), 0
+        group.load, group.weights, group.busy = Load(), 0, 0
         group.all_streams_kbps = group.streams_kbps
     for share in busy:
         load, kbps, wanted_kbps = share.group.load, share.kbps, share.use_kbps * (HEADROOM if share.is_download else 1)
@@ -156,6 +157,7 @@ def measure(groups: list[Group], busy: Iterable[Share]) -> None:
             load.held_kbps += kbps
             load.paid += kbps * share.group.path_price
         share.group.weights += share.weight
+        share.group.busy += 1
     for group in reversed(groups):
         if parent := group.parent:
             parent.load.kbps += group.cost * group.load.kbps
@@ -163,3 +165,4 @@ def measure(groups: list[Group], busy: Iterable[Share]) -> None:
             parent.load.paid += group.load.paid
             parent.all_streams_kbps += group.cost * group.all_streams_kbps
             parent.weights += group.weights
+            parent.busy += group.busy

@@ -17,7 +17,7 @@ from typing import Any, NamedTuple
 from airfare.history.settings import DAY, HOUR, SPANS, HistorySettings
 from airfare.history.sums import ACTIVITIES, BLOCK, WAYS, WIDTH, Figure, Packed, Subject, period_of
 from airfare.history.writer import check_format
-from airfare.model.history import BusiestHour, Demand, Kind, Series, Sufferer, Worst
+from airfare.model.history import Activities, BusiestHour, Kind, Series, Sufferer, Worst
 
 MOST_PERIODS = 1500  # in a series, which is a day by the minute
 MOST_HOURS = 8 * 24  # from which the worst are added up. A longer time is added up from its days
@@ -109,7 +109,9 @@ class Reader:
                 async for _, seconds, packed in file.blocks(block, HOUR, at, at + HOUR):
                     rows = {number: packed.row(number % BLOCK)[0] for number in numbers} if packed else {}
                     for number, figures in rows.items():
-                        demands[subjects[number].key] = Demand(*(round(figures[i] / seconds, 2) for i in ACTIVITIES))
+                        demands[subjects[number].key] = Activities(
+                            *(round(figures[i] / seconds, 2) for i in ACTIVITIES)
+                        )
             return BusiestHour(at, demands)
 
     @asynccontextmanager

@@ -76,7 +76,7 @@ class Worst(Struct, frozen=True):
     households: list[Sufferer]
 
 
-class Demand(Struct, frozen=True):
+class Activities(Struct, frozen=True):
     """How many households did each thing at a time, on average."""
 
     viewers: float  # with all others that fetch in pieces
@@ -86,4 +86,4 @@ class Demand(Struct, frozen=True):
 
 class BusiestHour(Struct, frozen=True):
     at: int
-    links: dict[str, Demand]  # of the households that are directly on each
+    links: dict[str, Activities]  # of the households that are directly on each
