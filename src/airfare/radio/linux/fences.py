@@ -1,13 +1,13 @@
 """Gives each interface's `Fence` its load and its neighbours' bids, and turns its share of the air into a pace.
 
-HTB counts bytes, and a byte takes more airtime on a slower link. So where a radio's links differ, its pace follows the
-mix of neighbours to which it has just been sending. `shaping/tiers.py` keeps that mix from leaping.
+HTB counts bytes, and a byte takes more airtime on a slower link. So where a radio's links differ, its pace is for the
+worst mix of neighbours that `shaping/tiers.py` allows. Where the kernel cannot sort packets, that is the slowest link.
 """
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from operator import add
-from statistics import median_low
 
 from msgspec import Struct
 
@@ -17,15 +17,12 @@ from airfare.radio.linux.datapath.receivers import Received
 from airfare.radio.linux.interface import Interface
 from airfare.radio.linux.shaping.carried import Carried
 from airfare.radio.linux.shaping.pace import PACE_HEADERS
-from airfare.radio.linux.shaping.tiers import tier_ceilings, tiers_of
+from airfare.radio.linux.shaping.tiers import Tier, fitting_kbps, tier_of, tiers_of
 
 NO_BID = Bid()
 LEAST_PACE_KBPS = 128
 """Control traffic ignores the pace, but HTB charges for it. Under a lower one, that debt could last for a minute."""
 COUNT_S, COUNT_S_PER_LINK = 0.1, 0.002  # between readings of that mix. A hub reads it less often, to bound the cost.
-ASSUMED_KBPS = (
-    64  # This much is added to the mix on the median link, which thus stands for traffic that has yet to come.
-)
 
 OTHER_ROUTERS = ""  # stands for all the routers in reach that are not known by name
 IDLE_KBPS, IDLE_S = 100, 10.0  # A link that has carried less than this for so long is idle.
@@ -37,7 +34,7 @@ class _Sent(Struct):
     granted_kbps: float = 0  # within apps' grants and their margin
     unused: float = 0  # the airtime of the rest of those
     other: float = 0  # the airtime of all else
-    other_link_kbps: float = 0  # the rate at which that would fill the air
+    other_kbps: dict[str, float] = {}  # the rates of that, by neighbour, if they are known
 
 
 class _Mix(Struct):
@@ -46,7 +43,6 @@ class _Mix(Struct):
     kbps: dict[str, float] = {}
     tiers: dict[str, int] = {}
     slower_kbps: dict[str, float] = {}  # of the traffic with no grant in the slower tiers
-    growth: dict[str, float] = {}  # of that, since the reading before. It is expected to go on
     unfenced_until: float = 0
 
 
@@ -62,12 +58,11 @@ class Fences:
         """Runs for ever. `sent_kbps` reads an interface's rates by MAC address, and sets their tiers."""
         while await self._has_mixes.wait():
             for interface, mix in list(self._mixes.items()):
-                mix.tiers = tiers_of(_links_of(interface))
                 macs = interface.absent_macs | interface.macs
-                tiers = {mac: tier for name, mac in macs.items() if mac and (tier := mix.tiers.get(name))}
-                received, before = await sent_kbps(interface.settings.name, tiers), mix.slower_kbps
+                tiers = {name: tier for name, tier in tiers_of(_links_of(interface)).items() if macs.get(name)}
+                received = await sent_kbps(interface.settings.name, {macs[name]: each for name, each in tiers.items()})
                 mix.kbps, mix.slower_kbps = (_by_neighbour(interface, by_mac) for by_mac in received)
-                mix.growth = {name: max(kbps - before.get(name, 0), 0) for name, kbps in mix.slower_kbps.items()}
+                mix.tiers = tiers if mix.kbps else {}
             await asyncio.sleep(max(COUNT_S, COUNT_S_PER_LINK * sum(len(each.heard) for each in self._mixes)))
             if not self._mixes:
                 self._has_mixes.clear()
@@ -115,9 +110,11 @@ class Fences:
             self._has_mixes.set()
         if unmeasured and self._has_used(now, self._mixes[interface], unmeasured):
             return None, {}
-        kbps = sent.granted_kbps + (fence.spare + sent.unused) * sent.other_link_kbps
-        tiers = tier_ceilings(mix.tiers, links, mix.slower_kbps) if (mix := self._mixes.get(interface)) else {}
-        return min(max(kbps, fence.margin * granted_kbps, LEAST_PACE_KBPS), fastest_kbps), tiers
+        airtime = fence.spare + sent.unused
+        tiers = _tiers(self._mixes.get(interface) or _Mix(), links, sent, airtime)
+        kbps = sent.granted_kbps + fitting_kbps(airtime, tiers.values())
+        ceilings = {number: tier.ceiling_kbps for number, tier in tiers.items() if number}
+        return min(max(kbps, fence.margin * granted_kbps, LEAST_PACE_KBPS), fastest_kbps), ceilings
 
     def _has_used(self, now: float, mix: _Mix, unmeasured: set[str]) -> bool:
         """A guess is no reason to slow anyone, so a link with no figure lifts the fence, but only while it is used."""
@@ -127,22 +124,19 @@ class Fences:
 
     def _sent(self, interface: Interface, granted_kbps: float) -> _Sent:
         links, margin = _links_of(interface), interface.fence.margin
-        median_kbps = median_low(links.values()) if links and interface.fence.bid else interface.fastest_kbps()
         if not ((mix := self._mixes.get(interface)) and mix.kbps):
             other_kbps = max(interface.sent_kbps / PACE_HEADERS - margin * granted_kbps, 0)
-            return _Sent(margin * granted_kbps, 0, other_kbps / max(median_kbps, 1), median_kbps)
-        sent, coming_kbps, coming = _Sent(), float(ASSUMED_KBPS), ASSUMED_KBPS / max(median_kbps, 1)
+            slowest_kbps = min(links.values()) if links and interface.fence.bid else interface.fastest_kbps()
+            return _Sent(margin * granted_kbps, 0, other_kbps / max(slowest_kbps, 1))
+        sent = _Sent()
         for name in mix.kbps.keys() | self._carried.keys():
             if link_kbps := links.get(name):
                 kbps = mix.kbps.get(name, 0) / PACE_HEADERS
                 allowed_kbps = margin * self._carried[name].granted_kbps if name in self._carried else 0
                 sent.granted_kbps += min(kbps, allowed_kbps)
                 sent.unused += max(allowed_kbps - kbps, 0) / link_kbps
-                other_kbps = max(kbps - allowed_kbps, 0)
-                sent.other += other_kbps / link_kbps
-                expected_kbps = other_kbps + mix.growth.get(name, 0)
-                coming_kbps, coming = coming_kbps + expected_kbps, coming + expected_kbps / link_kbps
-        sent.other_link_kbps = coming_kbps / coming
+                sent.other_kbps[name] = max(kbps - allowed_kbps, 0)
+                sent.other += sent.other_kbps[name] / link_kbps
         return sent
 
     def _bids_around(self, now: float, interface: Interface) -> Iterator[Bid]:
@@ -153,6 +147,19 @@ class Fences:
                     yield each.fence.bid or NO_BID
                 for neighbour in each.neighbours.values():
                     yield (neighbour.bid and neighbour.standing_bid(now)) or NO_BID
+
+
+def _tiers(mix: _Mix, links: Mapping[str, float], sent: _Sent, airtime: float) -> dict[int, Tier]:
+    """Tier 0 has the links whose packets are not sorted, and no ceiling."""
+    members: dict[int, list[str]] = {}
+    for name in links:
+        members.setdefault(mix.tiers.get(name, 0), []).append(name)
+    tiers = {0: Tier(max(min((links[name] for name in members.pop(0, ())), default=1), 1), math.inf)}
+    for number, names in members.items():
+        sorted_kbps = sum(mix.slower_kbps.get(name, 0) for name in names) / PACE_HEADERS
+        unsorted_kbps = max(sum(sent.other_kbps.get(name, 0) for name in names) - sorted_kbps, 0)
+        tiers[number] = tier_of([links[name] for name in names], sorted_kbps, unsorted_kbps, airtime)
+    return tiers
 
 
 def _links_of(interface: Interface) -> Mapping[str, float]:
