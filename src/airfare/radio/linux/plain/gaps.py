@@ -2,11 +2,13 @@
 
 Their addresses are saved, because they keep copies of this relay's streams. After a power cut the relay needs those
 copies before it has any stream whose route could lead it to them.
+
+A rival that the settings name is reached in the same way, by whatever route leads to it.
 """
 
 import math
 from collections.abc import Sequence
-from ipaddress import ip_network
+from ipaddress import ip_address, ip_network
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -49,9 +51,19 @@ class Gaps:
         relay = self.greetings.relay_at(address)
         return relay.says.name if relay and relay.address in self._exits else None
 
+    def rivals(self) -> set[tuple[str, int]]:
+        """The relays in touch that share a channel with a radio here, by the settings of either, and that channel."""
+        ours = {each.stated_channel: each.channel for each in self._interfaces}
+        return {
+            (name, channel)
+            for name, (relay, _) in self.neighbours().items()
+            for stated in (*relay.rivalry, *self._rivalry(relay.address))
+            if (channel := ours.get(stated)) is not None
+        }
+
     @property
     def is_idle(self) -> bool:
-        return not self._heard_at
+        return not (self._heard_at or self._named_rivals())
 
     def note_machine(self, machine: Machine) -> None:
         self._machine = machine
@@ -68,7 +80,7 @@ class Gaps:
         self.greetings.forget_silent(now)
         self._greeted_at = {key: at for key, at in self._greeted_at.items() if now - at < RARE_CALL_S}
         latest = list(self._heard_at.items())[-2 * MAX_GAPS :]
-        self._heard_at = {address: min(at, now) for address, at in latest}
+        self._heard_at = {address: min(at, now) for address, at in latest} | dict.fromkeys(self._named_rivals(), now)
         self._exits = {address: each for address, each in self._exits.items() if address in self._heard_at}
         for address, heard_at in self._heard_at.items():
             gap_s = BEACON_S / 2 if now - heard_at < CALL_S else RARE_CALL_S
@@ -82,15 +94,15 @@ class Gaps:
             return
         self._greeted_at[key] = now
         entry = self._kernel.entry(Packet(to))
-        is_known = echo is not None or self.greetings.relay_at(to) or to in self.by_default_route
+        is_known = echo is not None or self.greetings.relay_at(to) or to in self.by_default_route or self._rivalry(to)
         if entry is None or (entry.is_default and not is_known):
             return
         exits = {way.interface: way.gateway or to for way in entry.all_ways(self._machine.nexthops)}
         for interface in self._interfaces:
             if interface.index in exits and (says := interface.says()):
                 self._exits[to] = interface
-                greeting = self.greetings.greeting(now, replace(says, addresses=self._packed_addresses()), to, echo)
-                self.transmit(to, FrameKind.GREETING, greeting)
+                says = replace(says, addresses=self._packed_addresses())
+                self.transmit(to, FrameKind.GREETING, self.greetings.greeting(now, says, to, echo, self._rivalry(to)))
                 return
 
     def hear(self, now: float, source: Address, payload: bytes) -> bool:
@@ -115,6 +127,17 @@ class Gaps:
         interface = self._exits.get(to)
         if interface and interface.index and (source := self.own_addresses.get((interface, to.version))):
             self._wire.send_across(interface.index, source, to, Frame(kind, None, payload))
+
+    def _named_rivals(self) -> list[Address]:
+        return [ip_address(address) for each in self._interfaces for address in each.settings.rivals]
+
+    def _rivalry(self, address: Address) -> tuple[int, ...]:
+        """The channels on which our settings name the relay that has this address."""
+        known = relay.says.addresses if (relay := self.greetings.relay_at(address)) else (address.packed,)
+        naming = (
+            each for each in self._interfaces if any(ip_address(it).packed in known for it in each.settings.rivals)
+        )
+        return tuple(each.stated_channel for each in naming if each.stated_channel is not None)
 
     def _packed_addresses(self) -> tuple[bytes, ...]:
         return tuple(dict.fromkeys(each.packed for each in self.own_addresses.values()))[:MAX_OWN_ADDRESSES]

@@ -28,6 +28,7 @@ class _Greeting(Struct, frozen=True, array_like=True):
     token: Annotated[bytes, Meta(max_length=TOKEN_BYTES)]
     echo: bytes
     wants_answer: bool  # The sender has no recent proof of the receiver.
+    rivalry: tuple[int, ...] = ()  # the channels on which the sender's settings name the receiver as a rival
 
 
 class FarRelay(Struct, frozen=True):
@@ -35,6 +36,7 @@ class FarRelay(Struct, frozen=True):
     address: Address
     token: bytes
     proven_at: float
+    rivalry: tuple[int, ...] = ()  # as it says
 
 
 class Greetings:
@@ -61,14 +63,16 @@ class Greetings:
         self.relays = {name: each for name, each in self.relays.items() if now - each.proven_at < HEARING_S}
         self._names = {address: name for address, name in self._names.items() if name in self.relays}
 
-    def greeting(self, now: float, says: Self, to: Address, echo: bytes | None = None) -> bytes:
+    def greeting(
+        self, now: float, says: Self, to: Address, echo: bytes | None = None, rivalry: tuple[int, ...] = ()
+    ) -> bytes:
         if now - self._tokens.get(self._token, -math.inf) >= TOKEN_S:
             self._token = os.urandom(TOKEN_BYTES)
             self._tokens[self._token] = now
         known = self.relay_at(to)
         wants_answer = known is None or now - known.proven_at > UNPROVEN_S
         echo = echo or (known.token if known else bytes(TOKEN_BYTES))
-        return seal(self.keys, PURPOSE, _Greeting(says, to.packed, self._token, echo, wants_answer))
+        return seal(self.keys, PURPOSE, _Greeting(says, to.packed, self._token, echo, wants_answer, rivalry))
 
     def hear(self, now: float, source: Address, payload: bytes, ours: Collection[bytes]) -> bytes | None:
         """Takes our own addresses too. Returns a token that should be echoed at once, if any. Raises BadFrame."""
@@ -84,6 +88,6 @@ class Greetings:
         if now - proven_at >= HEARING_S:
             return greeting.token
         if known is None or proven_at >= known.proven_at:
-            self.relays[name] = FarRelay(greeting.sender, source, greeting.token, proven_at)
+            self.relays[name] = FarRelay(greeting.sender, source, greeting.token, proven_at, greeting.rivalry)
             self._names.update(dict.fromkeys(greeting.sender.addresses, name))
         return greeting.token if greeting.wants_answer else None

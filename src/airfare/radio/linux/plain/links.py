@@ -90,6 +90,8 @@ class PlainLinks:
         self._stated = StatedTails(Households())
 
     def configure(self, households: Households) -> None:
+        if any(each.settings.rivals for each in self._interfaces) and not self._gaps.greetings.relays:
+            self._needed.set()  # A reload may have named the first.
         if households is self._stated.households:
             return
         before, self._stated = self._stated, StatedTails(households)
