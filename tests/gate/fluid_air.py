@@ -109,7 +109,11 @@ class Row:
         for entry, (_, quotes) in self.gates.items() if self._ticks % 3 == 0 else ():
             wanted = quotes.wanted(self.now)
             if entry not in self.dead:
-                quotes.hear(self.now, wanted, self.exchanges[entry].ask(self.now, [*map(quotes.demand, wanted)]))
+                quotes.hear(
+                    self.now,
+                    wanted,
+                    self.exchanges[entry].ask(self.now, [quotes.demand(self.now, each) for each in wanted]),
+                )
 
 
 def valley(hop_s=0.15):

@@ -41,11 +41,11 @@ def test_250_households_behind_three_gates_and_seven_hops_settle_and_follow_a_fa
 
 
 @pytest.mark.slow
-def test_a_fade_of_every_link_at_once_is_followed_within_4_s():
+def test_a_fade_of_every_link_at_once_is_followed_within_2_s():
     row = valley()
     row.run(40)
     row.links = {link: 0.4 * kbps for link, kbps in row.links.items()}
-    assert max(loads(row.run(4))) > 2 * FITS
+    assert max(loads(row.run(2))) > 2 * FITS
     assert max(loads(row.run(20))) < 1.1 * FITS
 
 
@@ -56,13 +56,18 @@ def test_downloads_from_two_gates_share_one_channel_by_their_weights():
     assert heavy / light == pytest.approx(3, rel=0.15)
 
 
-def test_a_download_over_twice_the_hops_gets_the_same_airtime_and_a_film_gets_more():
-    homes = [Home(n, 0, 1 + n % 2, is_download=n < 2) for n in range(8)]
-    row = Row(3, LINK_KBPS, homes)
+def test_a_download_over_twice_the_hops_gets_the_same_airtime():
+    row = Row(3, LINK_KBPS, [Home(n, 0, 1 + n % 2, is_download=True) for n in range(4)])
+    row.run(50)
+    near, far, *_ = mean_kbps(row)
+    assert near / far == pytest.approx(2, rel=0.1)
+
+
+def test_films_get_more_than_downloads_and_a_distant_one_more_than_half_as_much_as_a_near_one():
+    row = Row(3, LINK_KBPS, [Home(n, 0, 1 + n % 2, is_download=n < 2) for n in range(8)])
     row.run(50)
     near, far, near_film, far_film, *_ = mean_kbps(row)
-    assert near / far == pytest.approx(2, rel=0.1)
-    assert near_film > 1.5 * near and far_film > 2 * far
+    assert near_film > 2 * near and far_film > 2 * far and near_film > far_film > 0.55 * near_film
 
 
 def test_uploads_are_held_to_the_air_that_they_cross_before_the_gate():

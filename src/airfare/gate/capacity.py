@@ -141,6 +141,11 @@ class Capacity:
         if self._spell:
             self._spell.before_kbps = within(self._spell.before_kbps)
 
+    def forget(self) -> None:
+        """For news that what it has learned no longer holds."""
+        self.kbps = self.limit_kbps = self.most_kbps
+        self._spell = None
+
     def start_counting_again(self) -> None:
         """The totals in later samples have nothing to do with the earlier ones."""
         self._spell, self.limit_kbps = None, self.kbps

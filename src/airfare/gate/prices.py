@@ -28,6 +28,7 @@ class Load:
 class Curves:
     def __init__(self, curve: Ladder, film_weight: float, download_weight: float) -> None:
         self._download_weight, self.favours_films = download_weight, download_weight < film_weight
+        self.top_kbps = curve[-1][0]
         rates, prices = [], list[float]()
         for (low_kbps, low), (high_kbps, high) in pairwise(curve):
             price = film_weight * math.log(high / low) / (high_kbps - low_kbps)

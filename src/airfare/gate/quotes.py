@@ -12,22 +12,29 @@ from airfare.gate.nodes import Household
 from airfare.gate.prices import Curves
 from airfare.gate.shares import BUSY_KBPS, Share
 from airfare.gate.tree import Tree
-from airfare.model.quotes import ANY_KBPS, Demand, Draw, Quote
+from airfare.model.quotes import ANY_KBPS, Demand, Draw, PathPrice, Quote
 from airfare.radio.linux.shaping.pace import PACE_HEADERS
 
 ASK_S, ASK_S_PER_HOUSEHOLD = 0.15, 0.0005  # between questions to the relay, whichever is longer
 LASTS_S = 2.0  # A household has no ceiling once its quote is this old.
+GROWING_S = 3.0  # for a first quote to come back over seven slow hops
 LEAST_KBPS = 64  # of a ceiling, so that connections stay open
 STEP = 1.04  # A ceiling follows only changes above this, which spares most classes a change at most answers.
 ACKNOWLEDGING = 0.1  # A direction with less than this share of the other's rate has no claim to an equal share.
-FETCHING = 1.8  # A player uses only a part of the rate at which its segments arrive.
-DOWNLOAD = 0.3  # of what its curve gives it. It cannot make way packet by packet, as it does at the gate's own links
+RISEN = 1.5  # A path whose figures rise by this factor has come out of a fade.
+YIELDING_S = 10.0  # for a new download to come down to its ceiling
+# On shared air the two curves are moved apart by these factors. A player uses only a part of the rate at which its
+# segments arrive, and a download there cannot make way packet by packet, as it does in a queue with turns.
+FETCHING = 1.8
+DOWNLOAD = 0.3
+LEAST_PART = 0.1  # of a film's ceiling, for a download's
 
 
 class Quotes:
     def __init__(self, tree: Tree) -> None:
         self._tree = tree
         self._quotes: dict[Household, tuple[float, Quote]] = {}  # each with when it came
+        self._asked_at: dict[Household, float] = {}  # since when each has been asked about
         self._priced: set[tuple[str, ...]] = set()
 
     def is_priced(self, prefixes: tuple[str, ...]) -> bool:
@@ -46,9 +53,15 @@ class Quotes:
                 del self._quotes[household]
                 self._hold(household, Quote())
         resting = (each for each in self._quotes if now < each.busy_at + WITNESS_S)
-        return list(self._tree.busy.union(resting))
+        wanted = self._tree.busy.union(resting)
+        self._asked_at = {each: at for each, at in self._asked_at.items() if each in wanted}
+        return list(wanted)
 
-    def demand(self, household: Household) -> Demand:
+    def demand(self, now: float, household: Household) -> Demand:
+        """It names no rates while its quote is still growing hop by hop, since relays size their steps by that."""
+        asked_at, quote = self._asked_at.setdefault(household, now), self._quotes.get(household, (now, Quote()))[1]
+        if not quote.is_whole and now < asked_at + GROWING_S:
+            return Demand(household.witness.address.packed, Draw(), Draw())
         least_kbps = max(BUSY_KBPS, ACKNOWLEDGING * max(share.use_kbps for share in household.shares))
         down, up = (_draw(each, self._tree.curves, is_busy=each.use_kbps >= least_kbps) for each in household.shares)
         return Demand(household.witness.address.packed, down, up)
@@ -57,29 +70,56 @@ class Quotes:
         """Returns the households for which `is_priced` has changed."""
         changed = []
         for household, quote in zip(households, quotes, strict=True):
+            _forget_learned(household, self._quotes.get(household, (now, quote))[1], quote)
             self._quotes[household], prefixes = (now, quote), household.listed.prefixes
             self._hold(household, quote)
-            if (quote.is_whole and quote.shares_air) != (prefixes in self._priced):
+            if (quote.is_whole and quote.down.shares_air) != (prefixes in self._priced):
                 self._priced ^= {prefixes}
                 changed.append(prefixes)
         return changed
 
     def _hold(self, household: Household, quote: Quote) -> None:
-        curves = self._tree.curves
-        for_films, for_downloads = _factors(curves)
         for share, path in zip(household.shares, (quote.down, quote.up), strict=True):
-            share.quoted = path
-            film_kbps, download_kbps = curves.film_kbps(path.price), curves.download_kbps(path.price)
-            share.quoted_kbps = _followed(share.quoted_kbps, share.weight * for_films * film_kbps)
-            share.quoted_download_kbps = _followed(
-                share.quoted_download_kbps, share.weight * for_downloads * download_kbps
-            )
+            share.quoted, (film_kbps, download_kbps) = path, _ceilings_kbps(self._tree.curves, path)
+            if path.price:  # A sudden step would leave the air idle until the price had followed.
+                download_kbps = film_kbps * (download_kbps / film_kbps) ** _yielded(share)
+            share.quoted_kbps = _followed(share.quoted_kbps, share.weight * film_kbps)
+            share.quoted_download_kbps = _followed(share.quoted_download_kbps, share.weight * download_kbps)
         if self._tree.households.get(household.listed.prefixes) is household:
             self._tree.write_household(household)
 
 
-def _factors(curves: Curves) -> tuple[float, float]:
-    return (FETCHING, DOWNLOAD) if curves.favours_films else (1, 1)
+def _ceilings_kbps(curves: Curves, path: PathPrice) -> tuple[float, float]:
+    """For a film and for a download, with a weight of 1. Above the top of its curve, a film's rises more slowly."""
+    film_kbps, download_kbps = curves.film_kbps(path.price), curves.download_kbps(path.price)
+    if not (curves.favours_films and path.shares_air):
+        return film_kbps, download_kbps
+    film_kbps = max(FETCHING * min(film_kbps, math.sqrt(film_kbps * curves.top_kbps)), DOWNLOAD * download_kbps)
+    return film_kbps, max(DOWNLOAD * download_kbps, LEAST_PART * film_kbps)
+
+
+def _yielding_prices(curves: Curves, path: PathPrice, kbps: float) -> tuple[float, float]:
+    """Those at which the two ceilings are this rate."""
+    if not (curves.favours_films and path.shares_air):
+        return curves.film_price(kbps), curves.download_price(kbps)
+
+    def film_price(ceiling_kbps: float) -> float:
+        return curves.film_price(max(ceiling_kbps / FETCHING, (ceiling_kbps / FETCHING) ** 2 / curves.top_kbps))
+
+    download_price = curves.download_price(kbps / DOWNLOAD)
+    return max(film_price(kbps), download_price), max(download_price, film_price(kbps / LEAST_PART))
+
+
+def _yielded(share: Share) -> float:
+    """How far it has gone from a film's ceiling to a download's."""
+    return min(share.download_s / YIELDING_S, 1)
+
+
+def _forget_learned(household: Household, old: Quote, new: Quote) -> None:
+    """What the gate has learned from pings may have been a relay's pace, which has now risen or is gone."""
+    if old.is_whole and (not new.is_whole or RISEN * new.down.airtime < old.down.airtime):
+        for group in (group for share in household.shares for group in share.group.path()):
+            group.capacity.forget()
 
 
 def _followed(old_kbps: float, payload_kbps: float) -> float:
@@ -93,10 +133,9 @@ def _draw(share: Share, curves: Curves, *, is_busy: bool) -> Draw:
     kbps = share.use_kbps / PACE_HEADERS
     if kbps < 1:
         return Draw()
-    own_kbps, (for_films, for_downloads) = kbps / share.weight, _factors(curves)
-    if share.is_download:
-        yields_at = curves.download_price(own_kbps / for_downloads)
-    else:
-        yields_at = curves.film_price(own_kbps / for_films)
+    film_price, download_price = _yielding_prices(
+        curves, path, max(kbps, share.latest_kbps / PACE_HEADERS) / share.weight
+    )
+    yields_at = film_price * (download_price / film_price) ** _yielded(share)
     slope = math.ceil(kbps * path.airtime / max(path.price, yields_at))
     return Draw(round(kbps), min(slope, ANY_KBPS), share.weight * is_busy, share.is_download)

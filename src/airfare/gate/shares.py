@@ -92,11 +92,13 @@ class Share:
     least_weight: float = 0  # for its minimum rate, even as a download
     held_to_kbps: float = math.inf  # if its weight calls for less than the shortest turn
     use_kbps: float = 0
+    latest_kbps: float = 0  # in the last step alone
     calls_kbps: float = 0  # that it offers
     is_tunnelling: bool = False  # Its calls' class is filled by a transfer over UDP, as in a VPN.
     quoted: PathPrice = field(default_factory=PathPrice)  # by the relays on its path
     quoted_kbps: float = math.inf  # the ceiling that follows from that
     quoted_download_kbps: float = math.inf  # and the one for a download
+    download_s: float = 0  # for which it has counted as one
     _steady_s: float = 0
     _requests: float = 0  # that have ended a spell of drawing, with less weight for older ones
     _proven_kbps: float = 0  # the most that it has taken since it last rested or asked for something
@@ -124,12 +126,14 @@ class Share:
     def note(self, seconds: float, kbps: float, calls_kbps: float, *, is_steady: bool) -> None:
         """A household is steady while it asks for nothing as a player would. A stall of its connection is no rest."""
         fresh = min(seconds / USE_S, 1)
+        self.latest_kbps = kbps
         self.use_kbps += fresh * (kbps - self.use_kbps)
         self.calls_kbps += min(2 * fresh, 1) * (calls_kbps - self.calls_kbps)
         if not is_steady:
             self._requests = self._requests * math.exp(-(self._steady_s + seconds) / ASKING_S) + (self._steady_s > 0)
         self._steady_s = self._steady_s + seconds * (kbps >= calls_kbps + BUSY_KBPS) if is_steady else 0
         self._proven_kbps = max(self._proven_kbps, self.use_kbps) if self._steady_s > 2 * USE_S else 0
+        self.download_s = self.download_s + seconds if self.is_download else 0
 
     def note_tunnel(self, bulk_kbps: float) -> None:
         """A household that sends only UDP, and a whole share of it, has a free class for the large packets."""

@@ -48,14 +48,17 @@ class PathPrice(Struct, frozen=True, array_like=True):
     price: Price = 0  # of one kbps
     airtime: Price = 0  # that one kbps takes on all the hops together
     equal_kbps: Amount = ANY_KBPS  # the least on any hop
+    shares_air: bool = False  # One of the hops is on a radio channel.
     dearest: Price = 0  # the price of the dearest hop
     bottleneck: tuple[Name, Name] | None = None  # that hop's sender and receiver
 
-    def with_hop(self, sender: str, receiver: str, tariff: Tariff, kbps: float) -> "PathPrice":
+    def with_hop(self, sender: str, receiver: str, tariff: Tariff, kbps: float, *, is_shared: bool) -> "PathPrice":
         own = min(tariff.price / kbps, MAX_PRICE)
         dearest = (own, (sender, receiver)) if own > self.dearest else (self.dearest, self.bottleneck)
         price, airtime = min(self.price + own, MAX_PRICE), min(self.airtime + 1 / kbps, MAX_PRICE)
-        return PathPrice(price, airtime, min(self.equal_kbps, tariff.equal_kbps), *dearest)
+        return PathPrice(
+            price, airtime, min(self.equal_kbps, tariff.equal_kbps), self.shares_air or is_shared, *dearest
+        )
 
 
 class Quote(Struct, frozen=True, array_like=True):
@@ -64,7 +67,6 @@ class Quote(Struct, frozen=True, array_like=True):
     down: PathPrice = PathPrice()
     up: PathPrice = PathPrice()
     is_whole: bool = False  # Every hop has a relay that knows its capacity.
-    shares_air: bool = False  # One of them is on a radio channel.
 
 
 class Demands(Struct, frozen=True):

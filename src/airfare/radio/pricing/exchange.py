@@ -8,7 +8,7 @@ All of it is soft state, which lapses within seconds. A relay near no busy house
 """
 
 import math
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from heapq import nlargest
@@ -26,6 +26,7 @@ BEAT_S, BEAT_S_PER_PARTNER, LONGEST_BEAT_S = 0.3, 0.01, 1.0  # between notes. Th
 LASTS_S = 3.0  # so that a relay which has died slows nobody for 5 s
 NEWS = 1.25  # A price that rises by this factor is passed on at once.
 LOAD_S = 1.0  # over which what is sent is averaged, since players fetch in bursts
+SUSTAINED_STEPS = 4
 ACKNOWLEDGEMENTS = 0.03  # of a flow's rate, which go the other way
 BUSY_AIRTIME, IDLE_AIRTIME = 0.03, 0.01  # A link's wait is measured from the first, and a radio counts from the second.
 MOST_SENDERS = 4  # that a note names
@@ -94,6 +95,18 @@ class _Link:
         self.returning_kbps += returning.kbps
 
 
+@dataclass(slots=True)
+class _Meter:
+    """Of what one interface sends."""
+
+    kbps: float = 0
+    recent_kbps: deque[float] = field(default_factory=lambda: deque([0.0] * SUSTAINED_STEPS, SUSTAINED_STEPS))
+
+    def note(self, seconds: float, kbps: float) -> None:
+        self.kbps += weight(seconds, LOAD_S) * (kbps - self.kbps)
+        self.recent_kbps.append(kbps)
+
+
 class Exchange:
     def __init__(self, name: str, route: Route) -> None:
         self.partners: dict[Way, float] = {}  # the links that busy households' packets take, with their kbps
@@ -105,7 +118,7 @@ class Exchange:
         self._quotes: dict[tuple[Way, bytes], tuple[float, Quote]] = {}
         self._notes: dict[Way, tuple[float, Note]] = {}
         self._receiving: dict[Way, tuple[float, Sending]] = {}
-        self._sent_kbps: dict[str, float] = {}
+        self._meters: dict[str, _Meter] = defaultdict(_Meter)
         self._tariffs: dict[Way, Tariff] = {}  # the worst around each of those
         self._stepped_at = -math.inf
         self._due_at: dict[str, float] = {}
@@ -189,23 +202,23 @@ class Exchange:
 
     def _measure(self, seconds: float, name: str, port: Port, links: Mapping[Way, _Link]) -> dict[Way, Sending]:
         """The interface counts the bytes. The demands and the grants say how those divide among its links."""
-        sent_kbps = self._sent_kbps.get(name, 0)
-        self._sent_kbps[name] = sent_kbps = sent_kbps + weight(seconds, LOAD_S) * (port.sent_kbps - sent_kbps)
+        (meter := self._meters[name]).note(seconds, port.sent_kbps)
         ours = {way.neighbour: link for way, link in links.items() if way.port == name}
         expected = defaultdict(float, port.granted_kbps)
         for neighbour, link in ours.items():
             expected[neighbour] += link.kbps + ACKNOWLEDGEMENTS * link.returning_kbps
         parts = {neighbour: kbps for neighbour, kbps in expected.items() if kbps} or dict.fromkeys(port.links_kbps, 1)
-        scale = sent_kbps / max(sum(parts.values()), 1)
+        total = max(sum(parts.values()), 1)
         sendings = {}
         for neighbour, part in parts.items():
             if kbps := port.links_kbps.get(neighbour):
-                way, link, airtime = Way(name, neighbour), ours.get(neighbour) or _Link(), scale * part / kbps
-                if airtime >= BUSY_AIRTIME and neighbour in ours:
+                way, link = Way(name, neighbour), ours.get(neighbour) or _Link()
+                sent_kbps, sustained_kbps = meter.kbps * part / total, min(meter.recent_kbps) * part / total
+                if sent_kbps >= BUSY_AIRTIME * kbps and neighbour in ours:
                     self.busy.add(way)
                 wait_s = port.waits_s.get(neighbour, 0) if way in self.busy else 0
-                rates = link.kbps, link.downloads_kbps, link.slope, link.weights
-                sendings[way] = Sending(wait_s, airtime, *(each / kbps for each in rates))
+                rates = sent_kbps, sustained_kbps, link.kbps, link.downloads_kbps, link.slope, link.weights
+                sendings[way] = Sending(wait_s, *(each / kbps for each in rates))
         return sendings
 
     def _reprice(self, seconds: float, sendings: Mapping[Way, Sending]) -> None:
@@ -257,8 +270,8 @@ class Exchange:
         if not (way.port in self._ports and (kbps := self._ports[way.port].links_kbps.get(way.neighbour))):
             return replace(quote, is_whole=False)
         hop = self._name, way.neighbour, FREE if is_free else self._tariff_of(way), kbps
-        down, up = (quote.down.with_hop(*hop), quote.up) if is_down else (quote.down, quote.up.with_hop(*hop))
-        return Quote(down, up, quote.is_whole, quote.shares_air or self._is_shared(way))
+        path = (quote.down if is_down else quote.up).with_hop(*hop, is_shared=self._is_shared(way))
+        return replace(quote, down=path) if is_down else replace(quote, up=path)
 
     def _letters(
         self, now: float, name: str, sendings: Mapping[Way, Sending], links: Mapping[Way, _Link]

@@ -16,16 +16,19 @@ from msgspec.structs import astuple
 from airfare.model.quotes import ANY_KBPS, MAX_PRICE, Tariff
 
 GAIN = 0.3  # for each second. News and packets take over 3 s to cross seven slow hops and come back
-HASTE = 1.0  # A price falls faster in an idle group, by this times the shortfall. A leap mends too deep a fall.
+FASTEST_FALL = 1.0  # for each second. A price that holds nobody back may still be needed in a moment
+NEGLIGIBLE = 0.02  # of the price at which households would yield
 LEAP = 2.0  # times the excess: the part of what households pay, to which an overload takes the price at once
-LEAST_HELD = 0.25  # of a load. If less of it is households', steps are no larger for that
+FILMS_YIELD = 0.7  # A film's rate follows the price about this much as closely as a download's does.
+LEAST_HELD = 0.5  # of a load. If less of it is households', steps are no larger for that
 SENDERS_TARGET = 0.95  # for any one sender
-SATURATED = 0.98  # A sender that is paced shows no more airtime than this, however much is offered to it.
-SATURATED_LEAP = 1.2  # So its price leaps again each time that the last leap has reached the gates.
+SATURATED = 0.97  # A sender that is paced shows no more airtime than this, however much is offered to it.
+SATURATED_LEAP = 1.1  # So its price leaps again each time that the last leap has reached the gates.
+FREE_WIRE = 0.6  # A wire with a lighter load has no price. If it fills again, its relay's own queue shares it out.
 
 SHORT_WAIT_S = 0.022  # at which each target stays as it is
 LONG_WAIT_S = 0.08
-LEAST_DOWNLOADS = 0.1  # of the airtime is left to downloads, however long the short waits are
+LEAST_DOWNLOADS = 0.16  # of the airtime is left to downloads, however long the short waits are
 LEAST_AIRTIME = 0.05  # is left to households, however much else is sent
 
 FIRST_TARGET = 0.8
@@ -44,6 +47,7 @@ class Sending(Struct, frozen=True, array_like=True):
 
     wait_s: Figure = 0  # on the worst of its busy links
     airtime: Figure = 0
+    sustained: Figure = 0  # the least that it has been in the last few readings
     households: Figure = 0  # the part that follows prices
     downloads: Figure = 0  # a part of that
     slope: Figure = 0  # of the households' airtime, against the price
@@ -81,7 +85,7 @@ class AirPrice:
         self.price = 0.0  # the utility of all the airtime, at the margin
         first = FIRST_TARGET if is_shared else MOST_TARGET
         self.comfort, self.limit = Target(SHORT_WAIT_S, first), Target(LONG_WAIT_S, first)
-        self._equal_kbps = ANY_KBPS
+        self._equal_kbps, self._free_below = ANY_KBPS, 0 if is_shared else FREE_WIRE
 
     @property
     def tariff(self) -> Tariff:
@@ -95,7 +99,7 @@ class AirPrice:
         sent = together(senders)
         discomfort, overload = self.comfort.follow(seconds, sent), self.limit.follow(seconds, sent)
         self._equal_kbps = round(min(self.limit.load, SENDERS_TARGET) / max(sent.crowd, 1 / ANY_KBPS))
-        if not (sent.airtime and sent.households and sent.slope):
+        if not (sent.airtime > self._free_below and sent.households and sent.slope):
             self.price = 0.0
             return
         fullest = max(each.airtime for each in senders)
@@ -103,8 +107,16 @@ class AirPrice:
         discomfort = min(discomfort, sent.downloads / LEAST_DOWNLOADS - 1)
         room = math.log(sent.households / LEAST_AIRTIME)
         excess = max(min(max(overload, discomfort), room, 1), -1)
-        paid = sent.households / sent.slope
-        scale = max(self.price, paid) / min(max(sent.households / sent.airtime, LEAST_HELD), 1)
-        step = math.expm1(GAIN * (1 + HASTE * max(-excess, 0)) * seconds * excess)
-        leap = min(SATURATED_LEAP if fullest > SATURATED else min(LEAP * excess, 1), LEAP * room)
-        self.price = min(max(self.price + step * scale, leap * paid, 0), MAX_PRICE)
+        paid, held = sent.households / sent.slope, sent.downloads + FILMS_YIELD * (sent.households - sent.downloads)
+        scale = max(self.price, paid) / min(max(held / sent.airtime, LEAST_HELD), 1)
+        step = math.expm1(GAIN * seconds * excess)
+        leap = min(self._leap(excess, senders), LEAP * room)
+        price = max(self.price + step * scale, self.price * math.exp(-FASTEST_FALL * seconds), leap * paid)
+        self.price = min(price, MAX_PRICE) if price > self.price or price > NEGLIGIBLE * paid else 0.0
+
+    def _leap(self, excess: float, senders: Collection[Sending]) -> float:
+        """The least price, over what households paid when they sent this. So a leap is not repeated for old news."""
+        sustained = sum(each.sustained for each in senders) / self.limit.load
+        if sustained > OVERLOAD:
+            return sustained
+        return SATURATED_LEAP if any(each.sustained > SATURATED for each in senders) else min(LEAP * excess, 1)
