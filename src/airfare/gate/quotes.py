@@ -55,7 +55,7 @@ class Quotes:
         resting = (each for each in self._quotes if now < each.busy_at + WITNESS_S)
         wanted = self._tree.busy.union(resting)
         self._asked_at = {each: at for each, at in self._asked_at.items() if each in wanted}
-        return list(wanted)
+        return sorted(wanted, key=lambda each: each.number)
 
     def demand(self, now: float, household: Household) -> Demand:
         """It names no rates while its quote is still growing hop by hop, since relays size their steps by that."""

@@ -56,7 +56,7 @@ class Load(Struct, frozen=True):
     """What one radio sends. The first two are shares of the airtime."""
 
     other: float = 0  # what it has lately sent beyond its grants
-    reserved: float = 0  # by apps' streams. A gate's share the spare airtime with the traffic that has no stream.
+    reserved: float = 0  # by its streams
     borrowers: int = 0
     is_fragile: bool = False
 

@@ -32,6 +32,7 @@ FRESH_MS = 1500  # and stays so for this long.
 MAX_ELEMENTS = 65_535
 
 CALL_BYTES, QUIC_PORT = 300, 443  # Small UDP is voice or DNS, unless it is QUIC's acknowledgements.
+RTP_HEADERS_BYTES = 8 + 12  # with UDP's. A datagram that is no longer carries no voice
 VOICE_PER_S, ALL_VOICE_PER_S = 120, 1000  # packets, for a household and in all, since each takes a turn on the air
 CALLER_MS = 5000
 
@@ -52,7 +53,7 @@ def grown(counts: LaneCounts, held: Iterable[Element]) -> LaneCounts:
 def lane_rules(counts: LaneCounts) -> Ruleset:
     ticketed = [
         f"meta priority != {ticket_span(TICKETS)} accept",
-        f"iifname != {MESH} meta length <= {CALL_BYTES} meta l4proto udp jump call",
+        f"iifname != {MESH} meta length <= {CALL_BYTES} udp length > {RTP_HEADERS_BYTES} jump call",
         f"meta priority {class_id(SMALL)} accept",
         "meta priority != @drawing update @fresh { meta priority }",
         "update @drawing { meta priority }",
