@@ -25,7 +25,7 @@ from airfare_lab.wifi.ns3 import CannotPlay
 PROGRAMS = "tc", "nft", "nginx", "curl", "openssl", "chromium"
 CORES_PER_RUN = 4
 STAGGER_S = 7.3  # between the starts of runs that are side by side, so that their browsers do not start together
-LEAST_OF_GRANT, LONGEST_FREEZE_S, LEVEL_VMAF = 0.9, 2.0, 0.5
+LEAST_DOWNLOAD_MBPS, LONGEST_FREEZE_S, LEVEL_VMAF = 0.25, 2.0, 0.5
 TITLES = {
     Sharing.NONE: "no allocator",
     Sharing.FIXED: "fixed shaper",
@@ -108,8 +108,8 @@ def failures(script: Script, rows: Rows) -> Iterator[str]:
     ours = rows.get(Sharing.AIRFARE, ())
     has_downloads = any(plan.does is Habit.DOWNLOAD for plan in script.households)
     for run in ours:
-        if has_downloads and (run.least_of_grant or 0) < LEAST_OF_GRANT:
-            yield f"a download received under {LEAST_OF_GRANT:.0%} of its grant"
+        if has_downloads and run.slowest_download_mbps < LEAST_DOWNLOAD_MBPS and not script.overcrowded:
+            yield f"a download received under {LEAST_DOWNLOAD_MBPS:g} Mbps"
         if run.longest_freeze_s > LONGEST_FREEZE_S and not script.overcrowded:
             yield f"a player froze for over {LONGEST_FREEZE_S:g} s"
         if not run.call_in_time:

@@ -31,7 +31,6 @@ class Outcome(Struct, frozen=True):
     call_in_time: bool  # 99% of each direction's packets arrived within `CALL_BOUND_S`
     downloads_mbps: float  # together
     slowest_download_mbps: float
-    least_of_grant: float | None  # the lowest share of its grant that an endless download received
     lag: Lag
 
     @property

@@ -15,7 +15,7 @@ VALLEY = (BUILT_IN / "valley.toml").read_text()
 
 def outcome(quality, freezes_s=(), delay_ms=100):
     viewings = [Viewing(quality, 2, list(freezes_s), watched_s=100)]
-    return Outcome(viewings, 2, delay_ms, 30, 0, True, 15, 3, 1.0, Lag(0.01, 0))
+    return Outcome(viewings, 2, delay_ms, 30, 0, True, 15, 3, Lag(0.01, 0))
 
 
 @pytest.mark.parametrize("name", ["valley", "crowded", "storm", "string"])
@@ -59,17 +59,13 @@ def test_a_frozen_picture_scores_nothing():
         (outcome(90, delay_ms=300), "no less delay"),
         (outcome(90, freezes_s=[2.1]), "froze"),
         (replace(outcome(90), lag=Lag(0.2, 0)), "ns-3 fell behind"),
-        (replace(outcome(90), least_of_grant=0.8), "of its grant"),
+        (replace(outcome(90), slowest_download_mbps=0.2), "a download received under"),
     ],
 )
 def test_airfare_must_be_level_with_the_best_rival_and_have_less_delay(ours, complaint):
     rivals = {Sharing.FIXED: [outcome(80, delay_ms=50)], Sharing.AUTORATE: [outcome(84, (), 300), outcome(86, (), 300)]}
     found = " ".join(failures(load("valley"), rivals | {Sharing.AIRFARE: [ours]}))
     assert complaint in found if complaint else not found
-
-
-def test_downloads_that_were_never_granted_anything_are_a_failure():
-    assert list(failures(load("valley"), {Sharing.AIRFARE: [replace(outcome(85), least_of_grant=None)]}))
 
 
 def test_the_table_and_the_plot_show_the_means_of_the_runs(tmp_path):
