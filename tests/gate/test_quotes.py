@@ -45,7 +45,7 @@ def test_a_fade_of_every_link_at_once_is_followed_within_2_s():
     row = valley()
     row.run(40)
     row.links = {link: 0.4 * kbps for link, kbps in row.links.items()}
-    assert max(loads(row.run(2))) > 2 * FITS
+    assert max(loads(row.run(2))) > 1.5 * FITS
     assert max(loads(row.run(20))) < 1.1 * FITS
 
 

@@ -22,7 +22,7 @@ from tests.radio.linux.traffic import Download
 
 pytestmark = pytest.mark.realtime
 
-SETTLE_S, WATCH_S = 15, 10
+SETTLE_S, WATCH_S = 27, 10  # A household counts as a download after 8 s, and comes down to its ceiling over 12 s.
 
 
 def two_gates(roofs):

@@ -22,7 +22,7 @@ LEAST_KBPS = 64  # of a ceiling, so that connections stay open
 STEP = 1.04  # A ceiling follows only changes above this, which spares most classes a change at most answers.
 ACKNOWLEDGING = 0.1  # A direction with less than this share of the other's rate has no claim to an equal share.
 RISEN = 1.5  # A path whose figures rise by this factor has come out of a fade.
-YIELDING_S = 10.0  # for a new download to come down to its ceiling
+YIELDING_S = 12.0  # for a new download to come down to its ceiling
 # On shared air the two curves are moved apart by these factors. A player uses only a part of the rate at which its
 # segments arrive, and a download there cannot make way packet by packet, as it does in a queue with turns.
 FETCHING = 1.8

@@ -213,11 +213,11 @@ class Exchange:
         for neighbour, part in parts.items():
             if kbps := port.links_kbps.get(neighbour):
                 way, link = Way(name, neighbour), ours.get(neighbour) or _Link()
-                sent_kbps, sustained_kbps = meter.kbps * part / total, min(meter.recent_kbps) * part / total
-                if sent_kbps >= BUSY_AIRTIME * kbps and neighbour in ours:
+                sent = [each * part / total for each in (meter.kbps, min(meter.recent_kbps), max(meter.recent_kbps))]
+                if sent[0] >= BUSY_AIRTIME * kbps and neighbour in ours:
                     self.busy.add(way)
                 wait_s = port.waits_s.get(neighbour, 0) if way in self.busy else 0
-                rates = sent_kbps, sustained_kbps, link.kbps, link.downloads_kbps, link.slope, link.weights
+                rates = *sent, link.kbps, link.downloads_kbps, link.slope, link.weights
                 sendings[way] = Sending(wait_s, *(each / kbps for each in rates))
         return sendings
 

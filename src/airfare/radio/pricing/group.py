@@ -20,6 +20,7 @@ FASTEST_FALL = 1.0  # for each second. A price that holds nobody back may still 
 NEGLIGIBLE = 0.02  # of the price at which households would yield
 LEAP = 2.0  # times the excess: the part of what households pay, to which an overload takes the price at once
 FILMS_YIELD = 0.7  # A film's rate follows the price about this much as closely as a download's does.
+SLACK, DEEPEST_FALL = 0.85, 0.5  # If even the peak load is under the first, the price leaps down in the same way.
 LEAST_HELD = 0.5  # of a load. If less of it is households', steps are no larger for that
 SENDERS_TARGET = 0.95  # for any one sender
 SATURATED = 0.97  # A sender that is paced shows no more airtime than this, however much is offered to it.
@@ -48,6 +49,7 @@ class Sending(Struct, frozen=True, array_like=True):
     wait_s: Figure = 0  # on the worst of its busy links
     airtime: Figure = 0
     sustained: Figure = 0  # the least that it has been in the last few readings
+    peak: Figure = 0  # and the most
     households: Figure = 0  # the part that follows prices
     downloads: Figure = 0  # a part of that
     slope: Figure = 0  # of the households' airtime, against the price
@@ -112,6 +114,8 @@ class AirPrice:
         step = math.expm1(GAIN * seconds * excess)
         leap = min(self._leap(excess, senders), LEAP * room)
         price = max(self.price + step * scale, self.price * math.exp(-FASTEST_FALL * seconds), leap * paid)
+        if (shortfall := math.exp(excess) * sent.peak / sent.airtime) < SLACK:
+            price = min(price, max(shortfall, DEEPEST_FALL) * paid)
         self.price = min(price, MAX_PRICE) if price > self.price or price > NEGLIGIBLE * paid else 0.0
 
     def _leap(self, excess: float, senders: Collection[Sending]) -> float:
