@@ -137,6 +137,24 @@ def test_stewards_on_a_thirtieth_of_a_core_reach_the_optimum(name):
     assert lowest_share_of_the_optimum(scenario, hazards=hazards) > 0.95
 
 
+def lowest_share_on_slow_processors(scenario, call_s):
+    hazards = Hazards(processors=tuple(SlowProcessor(site.id, call_s=call_s) for site in scenario.relays))
+    return lowest_share_of_the_optimum(scenario, hazards=hazards)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("call_s", [3e-5, 3.2e-5])
+def test_stewards_on_a_sixtieth_of_a_core_reach_the_optimum_among_loops_of_large_layers(call_s):
+    assert lowest_share_on_slow_processors(loops_of_large_layers(), call_s) > 0.95
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/deadlines-for-cuts.md")
+def test_stewards_on_a_sixtieth_of_a_core_reach_the_optimum_among_eight_zones_with_fine_ladders():
+    for call_s in 3e-5, 3.2e-5, 3.4e-5:
+        assert lowest_share_on_slow_processors(still_mesh(250), call_s) > 0.95
+
+
 @pytest.mark.slow
 def test_stewards_that_are_asked_for_long_rests_still_settle_their_bargains(monkeypatch):
     rest, longest_s = Allocator.rest, REST_TURNS * MAX_TURN_GAP_S

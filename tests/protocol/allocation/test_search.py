@@ -61,3 +61,15 @@ def test_a_path_that_leaves_the_books_for_an_instant_while_its_stamps_change_kee
         for _ in range(10):
             bench.run(0.1)
             assert new.sending == layers
+
+
+def test_a_price_that_was_lowered_for_a_layer_falls_further_when_another_zone_raises_its_own():
+    bench = Bench()
+    bench.link("ab", 3000)
+    facts = bench.start("ab"), bench.start("ab")
+    bench.run(20)
+    path = bench.allocator._zone.paths[facts[0]]
+    offered = 1000 * path.highest_price
+    bench.change(facts[0], rent=offered / 4)
+    bench.run(0.1)
+    assert 1000 * path.highest_price == pytest.approx(0.75 * offered) != offered

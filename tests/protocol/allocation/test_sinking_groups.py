@@ -6,6 +6,7 @@ import pytest
 
 from airfare.protocol.allocation.facts import Clearance
 from airfare.protocol.constants import MAX_LOAD, REACTION_S
+from airfare.protocol.wire import Obstacle
 from tests.protocol.allocation.bench import Bench
 
 STEP_S = 0.1
@@ -80,3 +81,15 @@ def test_a_new_steward_waits_for_its_roll_call_before_it_preempts_unless_another
         bench.link("ab", kbps)
         bench.run(0.4)
     assert sum(path.sending for path in paths) == running
+
+
+def test_of_two_starts_that_fit_only_one_at_a_time_one_is_preempted_in_time_although_no_news_of_them_comes():
+    bench = Bench()
+    bench._obey = lambda path: None
+    bench.link("ab", 2000)
+    paths = [bench.start("ab", FLAT) for _ in range(2)]
+    bench.run(0.5)
+    assert [path.held for path in paths] == [1, 1]
+    bench.link("ab", 800)
+    bench.run(1.8)
+    assert [bench.rulings[path].obstacle is Obstacle.PREEMPTED for path in paths] == [False, True]

@@ -219,6 +219,7 @@ class Path:
         self.blocked_in: Group | None = None
         self.cause: Cause | None = None  # which describes that group as it was when the obstacle arose
         self.highest_price = math.inf  # in still air, the price at which its sender wants the layers found for it
+        self._highest_path_price = math.inf  # the same for the sum of all its zones' prices
         self.tolls: tuple[float, ...] = ()  # in a bargain, as in the next ruling
         self.proposed = 0  # in a bargain, the layers that this zone would give it
         self.advised = MAX_LAYERS  # the layers that are best for it as far as the nearest zones go
@@ -291,12 +292,17 @@ class Path:
     def forget_search(self) -> None:
         self.tolls, self.proposed = (), 0
         if not self.is_inherited:
-            self.highest_price = math.inf
+            self.highest_price = self._highest_path_price = math.inf
 
     def lower_price_for(self, *layers: int) -> None:
         """Keeps its price so low that its sender wants each of these numbers of layers."""
         slope = min([self.curve.slopes[each] for each in layers if each > 1], default=math.inf)
-        self.highest_price = max(slope / OFFER_WORTH - self.facts.rent / 1000, 0)
+        self._highest_path_price, self.highest_price = slope / OFFER_WORTH, math.inf
+        self.allow_for_rent()
+
+    def allow_for_rent(self) -> None:
+        """Other zones may have raised their prices since. It never rises again, or two zones could rise at once."""
+        self.highest_price = min(self.highest_price, max(self._highest_path_price - self.facts.rent / 1000, 0))
 
     def count(self) -> Sums:
         """Returns what it adds to each of its links."""

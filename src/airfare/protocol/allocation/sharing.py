@@ -63,6 +63,7 @@ class Sharing:
             return
         if not before:
             self._inherit(path, now)
+        path.allow_for_rent()
         most = min(facts.want, path.radio_limit, path.curve.top)
         if not facts.standing and now > path.born_at - (facts.terms.waited_s or 0) + c.SETTLED_S:
             most = 1  # The others may be owed the optimum by now, so they make no more room until it is admitted.
