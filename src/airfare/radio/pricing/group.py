@@ -100,7 +100,7 @@ class AirPrice:
         """
         sent = together(senders)
         discomfort, overload = self.comfort.follow(seconds, sent), self.limit.follow(seconds, sent)
-        self._equal_kbps = round(min(self.limit.load, SENDERS_TARGET) / max(sent.crowd, 1 / ANY_KBPS))
+        self._equal_kbps = round(SLACK * min(self.limit.load, SENDERS_TARGET) / max(sent.crowd, 1 / ANY_KBPS))
         if not (sent.airtime > self._free_below and sent.households and sent.slope):
             self.price = 0.0
             return
