@@ -4,9 +4,11 @@ The device's root is a TBF that limits no rate, and only splits offloaded packet
 turn, so without that a sender of larger packets would get a larger share.
 """
 
+import fcntl
 import logging
 import os
 import socket
+import struct
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import NamedTuple
@@ -27,6 +29,7 @@ from airfare.radio.linux.netlink import Request
 log = logging.getLogger(__name__)
 
 FRAMING_BYTES = 128  # more than any link adds to a packet
+_GET_FLAGS, _FLAGS, _UP = 0x8913, struct.Struct("=16sH22x"), 1  # See netdevice(7).
 _HOOKS = (Hook.OUTWARD,), (Hook.INWARD, Hook.BEFORE_SQM)  # by direction
 
 
@@ -49,6 +52,16 @@ class Queue:
         self._channel, self._requests = Channel(socket.NETLINK_ROUTE), Requests(index_of(self.device), MAJOR)
         self._held: HeldTree | None = None
         self._places: list[_Place] | None = None  # for which it has been built
+
+    @property
+    def drops_packets(self) -> bool:
+        """Whether its filters lead to a device that is gone or down. Asking needs no lock of the kernel's."""
+        try:
+            with socket.socket(type=socket.SOCK_DGRAM) as asker:
+                answer = fcntl.ioctl(asker, _GET_FLAGS, _FLAGS.pack(self.device.encode(), 0))
+        except OSError:
+            return self._places is not None
+        return not _FLAGS.unpack(answer)[1] & _UP
 
     async def write(self) -> None:
         """If the kernel refuses a change, the next `mend` builds it all again."""
