@@ -32,6 +32,7 @@ from airfare.radio.linux.machine import Machine
 from airfare.radio.linux.prefixes import MeshPrefixes
 from airfare.radio.linux.selectors import Rules, is_within, middle
 
+PREFIXES_CACHED = 1024  # Most streams come from a few senders.
 CACHED = MAX_STREAMS * 5 // 4  # more than the streams that a relay carries
 NO_RULES = Rules()
 
@@ -124,7 +125,7 @@ class Forwarding:
             return self._internet_sources(packet.to)
         is_unknown = source is None or not (source.is_global or self._leads_back(source, entrance.interface))
         if packets.source and not is_unknown:
-            possible = ip_network(packets.source, strict=False)
+            possible = _prefix(packets.source)
             return [*rules.sources_within(possible), *self._specific_sources(packet.to, possible)]
         selected = [*rules.sources_within(ip_network((packet.to, 0), False)), *self._specific_sources(packet.to, None)]
         return [*_sources(packet, entrance), *selected] if rules.sources or selected else []
@@ -201,22 +202,26 @@ class Forwarding:
         return not arrives_by or any(way.interface == arrives_by for way in back.all_ways(self.machine.nexthops))
 
 
-@lru_cache(CACHED)
+@lru_cache(PREFIXES_CACHED)
+def _prefix(text: str) -> Network:
+    return ip_network(text, strict=False)
+
+
 def _packet(to: Address, packets: Packets) -> Packet:
-    prefix = ip_network(packets.source, strict=False) if packets.source else None
+    prefix = _prefix(packets.source) if packets.source else None
     is_known = prefix is not None and prefix.version == to.version and prefix.prefixlen and not prefix.is_loopback
     source = middle(prefix) if prefix and is_known else None
     return Packet(to, source, 0, packets.protocol, packets.source_port, packets.destination_port)
 
 
-@lru_cache(CACHED)
 def _names_both_ends(to: Address, packets: Packets) -> bool:
-    is_one_source = packets.source is not None and ip_network(packets.source, strict=False).num_addresses == 1
-    return is_one_source and ip_network(packets.destination or to, strict=False) == ip_network(to)
+    if packets.source is None or _prefix(packets.source).num_addresses > 1:
+        return False
+    return packets.destination is None or _prefix(packets.destination) == ip_network(to)
 
 
 def _is_from_loopback(packets: Packets) -> bool:
-    return packets.source is not None and ip_network(packets.source, strict=False).is_loopback
+    return packets.source is not None and _prefix(packets.source).is_loopback
 
 
 def _is_for_a_household(packets: Packets) -> bool:
