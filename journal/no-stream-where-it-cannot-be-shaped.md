@@ -30,7 +30,7 @@ The move to tc was expected to end all three. It would not have:
 | obstacle | evidence |
 | --- | --- |
 | Rules or a queue that cannot be loaded | The error. |
-| Rules that have been removed | The kernel's news. Streams stall if the rules are not back after a second. |
+| Rules that have been removed | The kernel's news. Streams stall if the rules are not back after 2 s. |
 | An nftables flowtable | The list of flowtables, as before. |
 | Any other offloading in software | Packets with no class reach our queue while the rules are in force. |
 | Offloading in hardware | The device counts over twice the bytes that its root queue does. |
@@ -46,6 +46,6 @@ A relay with no eBPF shapes as before. Beside CAKE it had briefly needed eBPF fo
 
 ## What is left
 
-- **The moment after a flush.** Streams are not stalled at once. The rules are back before a sender could hear of the stall, and every stream of the relay would stop for a second or more at each reload of the firewall.
+- **The moment after a flush.** Streams are not stalled at once. On a busy machine the rules were back after 0.16 to 0.22 s with up to 250 streams, in ten flushes, and after 0.3 to 0.9 s with 3,000, in five. Otherwise every stream of the relay would stop for a second or more at each reload of the firewall.
 - **The first 5 to 15 s of offloading that no table shows.** Any traffic reveals it, so this is mostly over before the first stream starts.
 - **Offloading that the interface's counters do not show.** A relay then sees the same as beside a sender that is idle, whose stream must stay `active`.

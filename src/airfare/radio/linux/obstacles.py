@@ -18,7 +18,7 @@ from airfare.radio.linux.shaping.unshaped import Unshaped
 
 log = logging.getLogger(__name__)
 
-MISSING_S = 1.0  # for which rules that have been removed may take to load again, before the streams stall
+MISSING_S = 2.0  # for which rules that have been removed may take to load again, before the streams stall
 
 
 class Obstacles:
