@@ -74,10 +74,20 @@ With four of seven disks emptied and 30,000 rows, a cap is confirmed while they 
 
 After the home's own restart no row is known to be committed, so it still waits for the whole ledger if it has no quorum without that replica.
 
+### Two costs of a lost disk
+
+A new disk cannot tell which stops were committed, so it dated each again if its first commit came over 10 s after its start. With 2,000 stops that wrote 18,009 rows on all disks. It now only counts their ten minutes from that commit, and writes under 4,500.
+A replica that needed over 2 s to send its rows also lost its place to a neighbour that had none, which then got the whole ledger. A replica now keeps its place while its report is arriving.
+
 ## The rules for old formats
 
 They were to move to the store's door. Each copy is converted there, but releases before 2.0 left no trace of a forgotten stream, so only several copies together tell a stopped stream from one that a disk has missed.
 Deciding that on one disk would either bring stopped streams back or lose confirmed ones. Those rules are now in one subclass, `upgraded.py`, and no other rule of the ledger names an old format.
+
+## The origin's copies of caps stay
+
+They were to be deleted, now that streams are revised in place. But a household still gets a new stream when the origin restarts, after an operator's stop, for a second port, and for a title whose base layer is over its cap.
+The manual promises that its cap holds through each of those, so without the copies the origin would undo a confirmed cap. They can go once a cap can name a household and not a stream.
 
 ## Two lines for a reviewer
 

@@ -91,6 +91,22 @@ def test_a_cap_does_not_wait_for_the_whole_ledger_although_no_quorum_is_left_wit
     assert max(len(simulation.hosts[hub].disk.saved) for hub in HUBS[:4]) < 20_000
 
 
+def test_a_lost_disk_that_is_slow_to_recover_rewrites_no_stop_at_its_replicas():
+    simulation = gateway(8, 2000, *off("g", FAULT_AT, FAULT_AT + 1, "empty"), *off(HUBS, FAULT_AT, FAULT_AT + 15))
+    simulation.run_until(FAULT_AT + 2)
+    costs = costs_from_now_on(simulation)
+    wait(simulation, 40)
+    assert running(simulation) == 8
+    assert costs["rows"] < 2 * 2000 + 500  # on its own disk, and on that of a neighbour that may be a new replica
+
+
+def test_a_replica_that_is_slow_to_send_a_long_ledger_keeps_its_place():
+    simulation = Simulation(valley(*off("g", FAULT_AT, FAULT_AT + 1, "empty"), hop_ms=150, duration_s=100))
+    remember_stops(simulation, 20_000)
+    simulation.run_until(FAULT_AT + 25)
+    assert simulation.relay("g").status().replicas == tuple(HUBS[:7])
+
+
 class TimedRelay(Relay):
     """The simulator's stopwatch counts the calls since the last step."""
 

@@ -13,7 +13,7 @@ class Expiry:
 
     def __init__(self, book: Book) -> None:
         self._book = book
-        self._ending: dict[Id, tuple[float, float]] = {}  # each row's `ended_at`, and when it is forgotten
+        self._ending: dict[Id, tuple[float, float]] = {}  # the date of each row's end, and when it is forgotten
         self._heap: list[tuple[float, Id]] = []
         self.dormant: dict[Id, None] = {}  # oldest first
         self._refusals: dict[Id, None] = {}  # of those. They make room first, since they protect no confirmed change
@@ -27,8 +27,7 @@ class Expiry:
         for row in self._book.rows_named(name):
             if row.is_dormant != (row.id in self.dormant) or not self._book.is_over(row):
                 self._drop(row.id)
-            if self._book.is_over(row) and self._ending.get(row.id, (None,))[0] != row.ended_at:
-                ended_at = row.ended_at if row.is_dormant else self._book.skew.corrected(row.ended_at)
+            if self._book.is_over(row) and self._ending.get(row.id, (None,))[0] != (ended_at := self._date_of(row)):
                 age_s = self._book.uptime - ended_at if row.ended_at and not row.is_live else 0
                 self._plan(row, now - age_s + (c.DORMANT_S if row.is_dormant else c.REMEMBER_S))
 
@@ -60,8 +59,11 @@ class Expiry:
         if row and self._book.is_over(row) and not self._book.forget(id):
             self._plan(row, now + c.UPTIME_GAP_S)
 
+    def _date_of(self, row: Row) -> float:
+        return row.ended_at if row.is_dormant else self._book.skew.corrected(row.ended_at)
+
     def _plan(self, row: Row, due: float) -> None:
-        self._ending[row.id] = row.ended_at, due
+        self._ending[row.id] = self._date_of(row), due
         heappush(self._heap, (due, row.id))
         if row.is_dormant:
             self.dormant[row.id] = None
