@@ -63,7 +63,7 @@ class Sector:
     ):
         self.gates = [FluidGate(stated_kbps, households) for _ in range(gates)]
         self.now, self._ticks, self._queues_kbit = 0.0, 0, [0.0, 0.0]
-        self.is_shaped = True
+        self.is_shaped = self.is_counted = True
         self._has_timestamps, self._each_way_s = has_timestamps, each_way_s
         self._jitter_s, self._draw, self._waits_s = jitter_s, random.Random(1), (0, 0)
 
@@ -96,7 +96,9 @@ class Sector:
         self._queues_kbit[direction] = max(queue_kbit + (sum(rates) - carried_kbps) * TICK_S, 0)
         left_kbit = queue_kbit + sum(rates) * TICK_S - self._queues_kbit[direction]
         for gate, rate in zip(self.gates, rates, strict=True):
-            gate.count(direction, left_kbit * rate / max(sum(rates), 1) if direction else rate * TICK_S)
+            gate.count(
+                direction, self.is_counted * (left_kbit * rate / max(sum(rates), 1) if direction else rate * TICK_S)
+            )
         return rates
 
     def _probe(self, gate, down_s, up_s):

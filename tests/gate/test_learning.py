@@ -171,3 +171,13 @@ def test_a_stream_alone_is_cut_in_a_fade_and_seldom_raised_into_it_again(kbps):
     assert min(rates) == rates[120] == 4000
     assert sum(before == 4000 < rate for before, rate in pairwise(rates)) <= 5
     assert run_a_stream(sector, 40, 20_000)[-1].down_kbps == [8000]
+
+
+@pytest.mark.parametrize("seconds", [0.5, 3.125, 3.15, 10.3])
+def test_a_gate_that_has_failed_open_takes_no_capacity_from_the_queue_that_has_built_meanwhile(seconds):
+    sector = warm()
+    sector.is_shaped = sector.is_counted = False
+    ticks = sector.run(seconds, 20_000, wanted=(20_600, 0))
+    sector.is_shaped = sector.is_counted = True
+    ticks += sector.run(5, 20_000)
+    assert min(each.streams_kbps for each in ticks) > 17_000 and down_kbps(ticks[-200:]) > 15_000

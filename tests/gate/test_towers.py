@@ -154,3 +154,17 @@ def test_a_gateway_that_only_observes_installs_no_queue_and_says_what_shaping_wo
     assert {line.split()[1] for line in gateway.run("tc qdisc show").splitlines()} == {"noqueue", "clsact"}
     shown = gateway.run(f"{roofs['a'].program} links")
     assert "Shaping would now hold the downloads of Nörd to" in shown and "of Hill" not in shown
+
+
+def test_the_relay_holds_no_household_back_while_its_gate_is_dead(roofs):
+    hill = Hill(roofs).start()
+
+    async def story(client):
+        async with at_the_top(client, "news", hill.homes[7][1]):
+            transfers = hill.download(7, 7, 8, 8)
+            roofs["a"].gate.kill()
+            await asyncio.sleep(5)
+            assert sum(await rates(transfers, 10)) > 18_000
+            assert "afp_" not in roofs["a"].namespace.run("ip link")
+
+    roofs.play("a", story)

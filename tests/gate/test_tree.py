@@ -304,3 +304,18 @@ def test_a_gate_that_only_observes_does_not_go_on_taking_a_longer_route_for_a_qu
         home.wanted_kbps[0] = kbps
         towers.run(3)
     assert not learned(towers) and towers.link("north").meters[0].delay_s < 0.005
+
+
+def test_a_slow_station_that_is_alone_gets_all_that_it_can_carry():
+    towers = Towers(StatedLink("north", mbps=40), StatedLink("barn", mbps=5, parent="north", station=True))
+    homes = towers.add("barn")
+    warm(towers).run(5)
+    assert got_kbps(homes) > 0.96 * 5140
+
+
+def test_a_household_whose_uploads_fill_a_link_is_told_so():
+    towers = Towers(StatedLink("north", mbps=40, upload_mbps=5))
+    towers.add("north", 2, 0, math.inf)
+    warm(towers).run(5)
+    words = report_of(towers.tree, "").bottleneck_words("", [each.hop.name for each in towers.tree.links], PathPrice())
+    assert words.endswith("while uploads are held by the link north, which carries 5 Mbps for 2 busy households")

@@ -178,7 +178,8 @@ def weigh(household: Household, direction: Direction, minimum_kbps: float) -> No
         weight = min(weight, own_weight) if spare < 1 - HELD else weight
         if own_weight < WEIGHTS[0]:  # Even the shortest turn is too long, so a ceiling gives it what others leave.
             left_kbps = HELD * share.use_kbps + spare * group.capacity.kbps / cost
-            held_to_kbps = min(held_to_kbps, max(own_weight * group.equal_kbps, left_kbps, minimum_kbps))
+            own_kbps = group.left_kbps * own_weight / max(group.weights - share.weight + own_weight, own_weight)
+            held_to_kbps = min(held_to_kbps, max(own_kbps, left_kbps, minimum_kbps))
     least_weight = min(minimum_kbps, HEADROOM * share.use_kbps) / share.group.equal_kbps if share.is_busy else 0
     share.least_weight = min(_rounded_up(least_weight), WEIGHTS[1]) if least_weight > WEIGHTS[0] else 0
     share.weight = max(weight if weight == household.listed.weight else _rounded_up(weight), share.least_weight)

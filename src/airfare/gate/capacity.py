@@ -4,11 +4,12 @@ While a queue stands, the link is never idle. So the bits between two queued pro
 the queue, are its capacity. The limit then goes below that until the queue has drained. After a pause it rises, faster
 and faster, until the queue is back or the stated rate is reached.
 
-Four things look like a slower link, and are not:
+Five things look like a slower link, and are not:
 
 - A silence. The probes that waited through it leave at the link's full rate, so it only costs one pair of them.
 - A longer route. Its delay stays the same while less is sent. The cut is then undone, and the delay is the baseline.
 - A radio's jitter. A queue changes smoothly and jitter does not, so it can be measured, and is taken off the delay.
+- Traffic that is not being counted, as while the gate has failed open. The queue then stands although nothing is sent.
 - A queue in the other direction. It is not in this direction's delay.
 """
 
@@ -93,6 +94,11 @@ class _Spell:
             self.samples.popleft()
 
 
+def _stands_unfed(last: Sample, sample: Sample) -> bool:
+    """A queue that nothing enters drains as fast as time passes."""
+    return sample.kbit == last.kbit and sample.delay_s > last.delay_s - (sample.entered_at - last.entered_at) / 2
+
+
 class Capacity:
     def __init__(self, stated_kbps: float = math.inf, *, learns: bool = True, jitter_s: float = 0) -> None:
         self.stated_kbps, self.learns = stated_kbps, learns
@@ -144,7 +150,7 @@ class Capacity:
     def forget(self) -> None:
         """For news that what it has learned no longer holds."""
         self.kbps = self.limit_kbps = self.most_kbps
-        self._spell = None
+        self._spell, self._for_streams = None, SteadyCapacity()
 
     def start_counting_again(self) -> None:
         """The totals in later samples have nothing to do with the earlier ones."""
@@ -154,6 +160,7 @@ class Capacity:
     def note(self, now: float, sample: Sample, later_kbit: float | None = None) -> bool:
         """`later_kbit` has entered the link since, if that is known. Returns whether the delay is a new baseline."""
         last = self._recent[-1] if self._recent else None
+        is_unexplained = last is not None and _stands_unfed(last, sample)
         self._note_jitter(sample)
         sample = sample._replace(delay_s=sample.delay_s - JITTER_TIMES * self.jitter_s)
         if not self.learns or now < self._deaf_until:
@@ -166,6 +173,10 @@ class Capacity:
                 carried_kbps = (sample.kbit - last.kbit) / (seconds + JITTER_TIMES * self.jitter_s)
                 self._for_streams.note_carried(SAFE_SHARE * carried_kbps)
             self.limit_kbps = self.kbps
+            return False
+        if is_unexplained:
+            if self._spell:
+                self._spell.samples.clear()
             return False
         passed_kbps = self._found_kbps if self.is_binding and self.kbps > self._found_kbps else math.inf
         spell = self._spell = self._spell or _Spell(self.kbps, now, sample.delay_s, passed_kbps)
@@ -225,7 +236,7 @@ class Capacity:
 
     def _end(self, spell: _Spell, clear: Sample) -> None:
         """A delay that went faster than the cut could have drained it shows that the link carries more."""
-        peak, self._spell = max(spell.samples), None
+        peak, self._spell = max(spell.samples, default=clear), None
         kbps = SAFE_SHARE * (clear.kbit - peak.kbit) / max(clear.left_at - peak.left_at, 1e-6)
         if kbps > self.kbps / GROWING:
             self.kbps = min(kbps, spell.before_kbps)

@@ -30,6 +30,7 @@ ALERT_S = 1.0  # for which a link is urgent after a probe has waited
 WITNESS_S = 20.0  # for which a household is probed after it was last busy, since players rest
 STATION_DELAY_S, STATION_S = 0.03, 5.0  # A household that waits so much longer than another is probed for so long.
 HANDOVER_S = 1.0  # for the relay to hear of a new link, and to take its own queue for that link away
+RESUMING_S = 0.3  # after a lapse, in which senders recover from meeting the gate's queues again
 UPLOADS_TRIAL_S, UPLOADS_CLEARED_S = 1.0, 5.0
 FADE, SAME_FADE_S = 0.8, 60.0  # A link has faded below this share of its stated rate. Dips so close are one fade.
 DELAY_WEIGHT = 0.2  # of each round, in the delay that is reported
@@ -66,7 +67,7 @@ class Learning:
         self._busy: dict[Node, None] = {}
         self._urgent: dict[Node, None] = {}  # those of them that may have a queue, or are held to a learned limit
         self._waiting: dict[Node, None] = {}  # those that have answers which are yet to be judged
-        self._asked_at = -math.inf
+        self._asked_at = self._counts_from = -math.inf
 
     @property
     def is_busy(self) -> bool:
@@ -110,6 +111,15 @@ class Learning:
         if asked.arrived is None and node in self._notes:
             asked.arrived = self._tree.totals(now, node, Direction.UP)
         self._waiting[node] = None
+
+    def note_lapse(self, now: float) -> None:
+        """The gate has failed open, so its links have carried bytes that it has not counted."""
+        if now > self._counts_from:
+            for node in self._notes:
+                for capacity in node.capacities:
+                    capacity.start_counting_again()
+                self._tree.write(node)
+        self._counts_from = now + RESUMING_S
 
     def learn(self, now: float) -> None:
         waiting, self._waiting = [node for node in self._waiting if node in self._notes], {}
@@ -168,7 +178,7 @@ class Learning:
 
     def _judge(self, now: float, node: Node, finished: Round) -> None:
         notes, sent, arrived, whole = self._notes[node], finished.sent, finished.arrived, finished.delays
-        if arrived is None or sent.at < notes.ready_at:
+        if arrived is None or sent.at < max(notes.ready_at, self._counts_from):
             return
         down, up = node.capacities
         if down.is_a_queue(whole.round_trip_s if whole.down_s is None else whole.down_s) or up.is_a_queue(whole.up_s):

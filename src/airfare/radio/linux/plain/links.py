@@ -74,6 +74,7 @@ class PlainLinks:
         self.uses: Mapping[str, LinkUse] = {}
         self.gated_kbps: Mapping[str, int | None] = {}  # A gate learns and shapes these links, so they need no fence.
         self.rooms_kbps: Mapping[str, float] = {}  # that are booked
+        self.has_gate = False
         self._gaps, self._pinger, self._interceptor = gaps, Pinger(), Interceptor()
         self._exits: dict[str, Interface] = {}  # of the links in the last survey
         self._measured: set[str] = set()  # those of them whose first hops had their figures, if they have any
@@ -97,6 +98,8 @@ class PlainLinks:
         before, self._stated = self._stated, StatedTails(households)
         if not (before.links or self._stated.links):
             return
+        for name in (before.links.keys() - self._stated.links.keys()) & self._links.keys():
+            self._links[name].asked_at = -math.inf
         for name in {*self._links, *self._stated.fenced}:
             self._link(name).configure(self._stated.settings(name))
         self._needed.set()
@@ -262,7 +265,10 @@ class PlainLinks:
                     link.learn(now, sent.get(name, SentBytes()), self.uses.get(name))
             wanted = (name for name, each in self._links.items() if self._needs_a_fence(each))
             mtu = max((each.mtu for each in self._scout.machine.devices if each), default=0)
-            fences.order({name: replace(self._links[name].order, mtu=mtu) for name in wanted})
+            orders = {name: replace(self._links[name].order, mtu=mtu) for name in wanted}
+            if self.has_gate:  # Households are free while their gate is down, so these links are only counted.
+                orders = {name: replace(order, kbps=math.inf) for name, order in orders.items()}
+            fences.order(orders)
             if now >= listed_at + CHORES_S / 2:
                 listed_at, self._drawing = now, set(await fences.busy_addresses())
 
