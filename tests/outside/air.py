@@ -294,7 +294,8 @@ def _air_changed(history: History, story: Story, since: float, until: float) -> 
 
 def _was_interrupted(history: History, story: Story, since: float, until: float) -> bool:
     """Whether a crash of its home has cut its start short. One that has a grant afterwards was admitted before that."""
-    crashes = [each for each in history.faults(since, until) if story.stream.home in each.restarted]
+    faults = history.faults(since, until)
+    crashes = [each for each in faults if each.harm == "crash" and story.stream.home in each.relays]
     unanswered = [request for request in story.asked("start") if not request.status]
     return any(request.sent < crash.began for request in unanswered for crash in crashes)
 
@@ -330,7 +331,9 @@ def resume(history: History) -> Iterator[Case]:
 
 
 def _paths_run(story: Story, since: float, until: float) -> set[tuple[str, ...]]:
-    return {grant.path for grant in story.during(since, until) if grant and grant.state == "active"}
+    """A stream that nobody follows yet has its airtime too, and only listings show that."""
+    listed = [each.grant for each in story.sightings if since <= each.t <= min(until, story.followed)]
+    return {grant.path for grant in [*story.during(since, until), *listed] if grant and grant.state == "active"}
 
 
 def moves(history: History) -> Iterator[Case]:
