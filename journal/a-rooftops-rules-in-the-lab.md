@@ -16,6 +16,18 @@ And on Linux every neighbour that is heard is also a link, so a roof chooses its
 
 The protocol's small test meshes and the saved chaos trials run without fences, as cables do. With fences, 45 of about 2,400 quick tests failed, most of them by the second of the wait against a limit that was set without it. They were not all traced.
 
+A later try had 56 failures among 3,038 quick tests, and left the slow ones and the saved trials out. Only `tests/test_promises.py` was moved to fences.
+
+| kind | cases | example |
+| --- | --- | --- |
+| A limit or a look that comes before the second of the wait has passed | most | `test_ceiling.py`, `test_reservations.py`, `zones/test_lost_stewards.py` |
+| A fault that is aimed at one moment of a start now hits another | about 15 | In `test_rivals_with_a_long_way_round.py`, the window of the proved limit moves by 0.3 s. |
+| Answers that really take 10.2 to 11 s | 3 | 300 starts across a slow relay, and a start on a flapping route |
+| A start that waits for its fences as a partition heals on a fade is preempted for 2.8 s, beside a lower rank | 5 | `test_eviction.py` |
+
+The second kind is why the switch stays. A test or a saved trial whose fault has missed its moment can also pass, and then shows nothing, so each must be aimed again by hand.
+Cables and relays that only observe have no fences either, so the rule without them is one that real meshes run.
+
 ## What each rule costs an evening
 
 These are simulated evenings of 100 relays and 45 streams, on seeds 8201 and 8202, each run once. Each row after the second changes one thing from it. Utility is the mean that was delivered from 15 s on.

@@ -54,6 +54,10 @@ Eight pauses of 0.9 s in a row on eight slow hops stall 2 runs of 12, against ab
 - The sender's fall and return first kept their grant's version. But a program that applies only higher versions would have ignored both. A grant above the base layer now leaves seven versions spare.
 - Every relay first carried on through a pause of 2.1 s. After 2 s, a home then resumed a stream on an offer that had waited in its socket, and stalled it again. A steward that did so after 1.3 s, in a crowd of starts, made 50 of them late instead of 3. That was not traced further. A relay with no stream has nothing to lose, so it starts afresh as before.
 
+**What is left.** A burst of 100 starts at a home that takes 16 ms for each event no longer stalls anything. But among 60 relays that take 8 ms, 4 seeds of 40 still stall, as before, all at the hub with 19 neighbours.
+With [fewer datagrams to a starved relay](experiments/fewer-datagrams-to-a-starved-relay.patch) 2 of 40 do, which is within the noise, so that stays out.
+Ending the intake of datagrams by the clock was not built. The heartbeats that stayed in the socket would make the hub give up on its neighbours instead, unless the failure detector knew of them.
+
 ## A cut behind a sender's queue
 
 The sender's fall to its base layer ends this too. It comes with the first heartbeat that is over 0.8 s old, or after 0.75 s without one, so a queue of 1.1 s no longer holds up a cut for its whole length.

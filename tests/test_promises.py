@@ -4,6 +4,7 @@
 journal/promise-list.md.
 """
 
+from functools import partial
 from itertools import pairwise
 
 import pytest
@@ -11,7 +12,10 @@ import pytest
 from airfare.model.stream import Result, State
 from airfare_lab import record
 from airfare_lab.scenario import Cap, Control, Crash, Heal, Hearing, Partition, Pause, Restart, Resume, Stop
-from tests.protocol.meshes import chain, kept_promises, link, mesh, rates, replies, start
+from tests.protocol import meshes
+from tests.protocol.meshes import chain, kept_promises, link, rates, replies, start
+
+mesh = partial(meshes.mesh, fences=True)  # as on a rooftop's radios
 
 
 def rate_at(lines, stream, t):
