@@ -160,7 +160,7 @@ class Quorums:
     def _reseated(self, live: frozenset[str], absent: frozenset[str], since: float, until: float) -> Iterator[Lineups]:
         """Yields the lineups that a working panel with these absent seats may have changed to."""
         has_noticed_deaths = any(since < t < until - JOINING_S for t in self._saves)
-        unmissed = {name for name in absent if self._links[name].ever(until - ROUND_TRIP_S, until)}
+        unmissed = {name for name in absent if self._links[name].ever(until - ROUND_TRIP_S, until - INSTANT_S)}
         for believed in [live] if has_noticed_deaths else [live | unmissed, live | absent]:
             dead = absent - believed
             for kept in {dead, frozenset(name for name in dead if not self._may_be_replaced(name, live, until))}:

@@ -28,6 +28,7 @@ CASES = {
         (Crash(10, "x"), Cap(11, "s", 1000), Crash(40, "h"), Restart(41, "h")),
         False,
     ),
+    "one of two dies just as the other is back": ("xd", (Crash(10, "d"), Restart(20, "d"), Crash(20.2, "x")), True),
     "two of four are dead at a restart": ("xyzd", (*crash(20, "hxy"), Restart(21, "h")), True),
     "they die only after it has caught up": ("xyzd", (Crash(10, "h"), Restart(11, "h"), *crash(40, "xy")), False),
     "three of four die together": ("xyzd", crash(20, "xyz"), True),
