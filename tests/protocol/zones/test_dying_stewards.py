@@ -1,5 +1,7 @@
 """A steward that no stream crosses dies during a fade, when it has heard of only some of the falls."""
 
+from itertools import pairwise
+
 import pytest
 
 from airfare_lab.scenario import Control, Crash
@@ -31,3 +33,11 @@ def test_a_deep_fall_that_seems_harmless_by_a_dead_stewards_last_news_is_dealt_w
 def test_an_overload_ends_within_2_s_although_a_steward_three_slow_hops_away_dies_as_it_hears_of_half_a_fade():
     for crash_at in 12.33, 12.35, 12.4:
         play("ab bc cd bs", {"cd": (12, 3.98)}, "ac1200 ad1200 cb800 dc1200 ba1200 da300", crash_at, hop_ms=150)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/deadlines-for-cuts.md")
+def test_a_rival_whose_sender_is_seven_slow_hops_from_a_fade_is_preempted_in_time_although_the_steward_dies():
+    way = [link(ends, channel=30 + n) for n, ends in enumerate(pairwise("pqrte"))]
+    links = link("ab", ((0, 5), (16.1, 2))), *(link(ends, 5) for ends in ("ac", "ce")), "as", *way, *RADIOS_OF_S
+    starts = start(3, "ba", "near", "1200"), start(5, "pc", "far", "1200"), start(4, "ac", "between", "800")
+    kept_promises(mesh(links, *starts, Crash(16.2, "s"), ladders=LADDERS, duration_s=22))

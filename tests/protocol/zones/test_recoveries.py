@@ -3,7 +3,8 @@
 import pytest
 
 from airfare.model.stream import State
-from airfare_lab.scenario import Control, Crash, Pause, Resume
+from airfare_lab.scenario import Control, Crash, Pause, Restart, Resume
+from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import chain, kept_promises, link, mesh, rates, start
 from tests.protocol.zones.relays import SECOND_RADIO, make_relay
 
@@ -59,3 +60,18 @@ def test_a_rival_is_cut_within_2_s_although_the_steward_is_lost_during_its_grace
     links = SECOND_RADIO, "sx", "xb", link("ab", ((0, 4), (10, 2.8))), link("bc", 5)
     events = start(0, "ab"), start(0, "bc", "rival", "news"), fault(lost_at, "s")
     kept_promises(mesh(links, *events, duration_s=18, control=Control(20)))
+
+
+@pytest.mark.parametrize("down_s", [0.5, 2.5])
+def test_no_route_to_a_stewards_old_term_outlasts_its_restart_by_1500_ms(down_s):
+    links = SECOND_RADIO, "sa", "sc", "se", *chain("abcdefgha"), "bf", "dh", "bd", "fh"
+    simulation = Simulation(mesh(links, start(3, "zd"), Crash(15, "s"), Restart(15 + down_s, "s")))
+
+    def zones_of_s():
+        zones = (zone for name in "abcdefgh" for zone in simulation.relay(name)._roles.zones.routes.by_id.values())
+        return {zone.id for zone in zones if zone.route and zone.steward == "s"}
+
+    simulation.run_until(14)
+    old = zones_of_s()
+    simulation.run_until(16.5 + down_s)
+    assert old and old.isdisjoint(zones_of_s())

@@ -3,6 +3,7 @@
 import pytest
 
 from airfare_lab.scenario import Cap, Control, Hearing, Pause, Resume
+from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Hazards, OneWayLoss
 from tests.protocol.meshes import LADDERS, chain, kept_promises, link, mesh, rates, replies, start
 from tests.protocol.zones.relays import SECOND_RADIO
@@ -18,6 +19,16 @@ def test_two_full_zones_fit_within_2_s_of_first_touching_so_far_from_their_stewa
     links = *RADIOS, *ways, link("ab", mbps), link("xy", mbps), "ha", "ix"
     starts = start(0, "hb", "one", ladder), start(1, "iy", "other", ladder)
     kept_promises(mesh(links, *starts, hears=(Hearing("b", "y", 1, ((20, 26),)),), duration_s=26))
+
+
+def test_a_relay_far_from_its_steward_keeps_it_when_another_member_or_an_idle_relay_comes_into_earshot():
+    links = SECOND_RADIO, *chain("sefab"), *chain("spqxy"), "qw"
+    hears = tuple(Hearing("a", stranger, 1, ((15, 20),)) for stranger in "xw")
+    starts = start(5, "ab", "one", "news"), start(5, "xy", "other", "news")
+    simulation = Simulation(mesh(links, *starts, hears=hears, duration_s=20))
+    for tenth in range(145, 180):
+        simulation.run_until(tenth / 10)
+        assert [simulation.relay(name).status().stewards[1] for name in "ax"] == ["s", "s"]
 
 
 @pytest.mark.parametrize("gap_s", [1, 2.2, 3])

@@ -203,6 +203,13 @@ class Route:
 class Path:
     """A path's facts, and what has been decided about it."""
 
+    __slots__ = (
+        "_highest_path_price", "advised", "blocked_in", "born_at", "cause", "ceiling", "curve", "declined_at", "facts",
+        "has_queued", "has_turn", "highest_price", "is_inherited", "is_pinned", "is_planned", "is_superseded", "kept",
+        "limit", "obstacle", "preemptions", "proposed", "radio_limit", "rank", "route", "ruling", "scouts", "stream",
+        "target", "thin_to", "tolls", "uncleared_since", "waits_since",
+    )  # fmt: skip
+
     def __init__(self, facts: PathFacts, stream: Stream, route: Route, now: float) -> None:
         self.facts, self.stream, self.route, self.born_at = facts, stream, route, now
         self.curve = curve_of(facts.terms.rates, facts.terms.slopes)

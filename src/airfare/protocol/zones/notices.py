@@ -40,7 +40,8 @@ class Notices:
         """Passes notices on, and gives the guards their deadlines."""
         now = self._clock.now
         self._heard = {key: heard for key, heard in self._heard.items() if now < heard[1] + NOTICE_LAPSE_S}
-        given = {(peer, Reach.EARSHOT): guard.notice for peer, guard in guards.items() if guard.notice < math.inf}
+        own = {peer: guard.deadlines.notice for peer, guard in guards.items()}
+        given = {(peer, Reach.EARSHOT): due for peer, due in own.items() if due < math.inf}
         for_earshot = min([self._earliest(Reach.EARSHOT), *given.values()])
         for_senders = min(for_earshot, self._earliest(Reach.SENDERS))
         if for_earshot < math.inf:
