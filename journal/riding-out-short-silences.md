@@ -58,6 +58,9 @@ Eight pauses of 0.9 s in a row on eight slow hops stall 2 runs of 12, against ab
 With [fewer datagrams to a starved relay](experiments/fewer-datagrams-to-a-starved-relay.patch) 2 of 40 do, which is within the noise, so that stays out.
 Ending the intake of datagrams by the clock was not built. The heartbeats that stayed in the socket would make the hub give up on its neighbours instead, unless the failure detector knew of them.
 
+Two more faults showed only after the rule was in use. A relay also waited when its neighbour said that it could not hear it, so a link that failed one way at 5% loss stalled after 3.16 s in 1 run of 25. It now waits then only if it has been held up itself.
+And a starved home that lost power just as a pause ended had let its sender wait on a lengthened lease, for 3.2 s in all.
+
 ## A cut behind a sender's queue
 
 The sender's fall to its base layer ends this too. It comes with the first heartbeat that is over 0.8 s old, or after 0.75 s without one, so a queue of 1.1 s no longer holds up a cut for its whole length.

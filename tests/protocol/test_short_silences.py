@@ -6,8 +6,10 @@ import pytest
 
 from airfare.model.stream import State
 from airfare_lab.scenario import Control, Crash, Pause, Resume
-from airfare_lab.simulator.hazards import Hazards, OneWayLoss
+from airfare_lab.simulator import Simulation
+from airfare_lab.simulator.hazards import Hazards, OneWayLoss, SlowProcessor
 from tests.protocol.meshes import chain, kept_promises, link, mesh, rates, start
+from tests.protocol.test_breaks import path
 
 QUICK, SLOW = Control(3, 2), Control(150, 20)
 MOMENTS = [8 + n / 10 for n in range(7)]  # two heartbeats' worth
@@ -51,3 +53,24 @@ def test_a_sender_stops_within_2_s_if_a_relay_is_paused_just_as_its_link_fades_u
         events = start(0, "ad", ladder="news"), Pause(t, relay), Resume(t + 3, relay)
         lines = kept_promises(mesh(links, *events, control=control, duration_s=12))[1]
         assert next(rate.t for rate in rates(lines, "s") if not rate.kbps) < t - 0.05 + 1.85
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("control", [Control(3, 2, 0.05), Control(150, 20, 0.05)])
+def test_a_lossy_link_that_fails_in_the_streams_direction_stalls_it_within_3_s(control):
+    for seed in range(25):
+        t = 25 + seed / 30
+        scenario = path(3, control=control, duration_s=t + 3, seed=seed)
+        lines = Simulation(scenario, Hazards(losses=(OneWayLoss("c", "d", t, 99, 1),))).finish()
+        assert rates(lines, "s")[-1].state is State.STALLED
+
+
+@pytest.mark.parametrize("pause_s", [1.3, 1.45, 1.6, 1.7])
+def test_a_starved_home_that_loses_power_as_a_pause_ends_stalls_its_sender_within_3_s_of_that_pause(pause_s):
+    """Long steps have lengthened its lease."""
+    slow = tuple(SlowProcessor(relay, 4, 7.9, event_s=1, longest_s=0.3) for relay in "ab")
+    for t in MOMENTS:
+        events = Pause(t, "a"), Resume(t + pause_s, "a"), Crash(t + pause_s + 1e-5, "a")
+        scenario = path(2, *events, control=Control(50, 20), duration_s=t + 3)
+        lines = Simulation(scenario, Hazards(power_cuts=True, processors=slow)).finish()
+        assert rates(lines, "s")[-1].state is State.STALLED
