@@ -328,7 +328,7 @@ def test_a_steward_whose_plans_outlast_a_timeout_stalls_no_stream_and_refuses_no
     assert replies(lines)[-1].t > late.t + plan_s, "the start has waited for a slow plan"
 
 
-def fade_at_a_slow_steward(streams, call_s, share_left, rival_mbps=None):
+def fade_at_a_slow_steward(streams, call_s, share_left, rival_mbps=None, steward="b"):
     """With `rival_mbps`, a link of one other stream falls to that, so no guard can end the overload by itself."""
     ladder = tuple((100 * n, 20 + 20 * n**0.5) for n in range(1, 13))
     roofs = [f"c{n}" for n in range(streams // 30)]
@@ -340,8 +340,11 @@ def fade_at_a_slow_steward(streams, call_s, share_left, rival_mbps=None):
     if rival_mbps:
         links.append(link("zb", ((0, 100), (25, rival_mbps))))
         starts.append(start(0, "zb"))
+    if steward != "b":
+        links.append(link(steward + "x", channel=6))
     scenario = mesh(links, *starts, duration_s=35, ladders=LADDERS | {"fine": ladder}, control=Control(20, 5))
-    return scenario, Simulation(scenario, Hazards(processors=(SlowProcessor("b", begin=20, call_s=call_s),))).finish()
+    slow = SlowProcessor(steward, begin=20, call_s=call_s)
+    return scenario, Simulation(scenario, Hazards(processors=(slow,))).finish()
 
 
 @pytest.mark.slow
@@ -367,3 +370,9 @@ def test_a_steward_on_a_sixtieth_of_a_core_ends_an_overload_of_400_streams_withi
 @pytest.mark.slow
 def test_a_steward_on_a_sixtieth_of_a_core_cuts_300_streams_within_2_s_for_a_rival_that_fades():
     assert "overload" not in check(*fade_at_a_slow_steward(400, 3e-5, share_left=1, rival_mbps=2))
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/deadlines-for-cuts.md")
+def test_a_steward_on_a_sixtieth_of_a_core_that_is_their_home_too_cuts_300_streams_within_2_s():
+    assert "overload" not in check(*fade_at_a_slow_steward(400, 3e-5, share_left=1, rival_mbps=2, steward="a"))
