@@ -23,3 +23,4 @@ LibreNMS's four recordings of Ubiquiti radios were served by Net-SNMP. The LTU g
 - **A frozen figure is told by a counter that should move,** such as a station's connection time. An unchanged capacity shows nothing, since a good link keeps its rate for hours.
 - **A sector's figure is its best station's.** Where stations cannot be matched to households, as on OpenWrt, that is too high for a mix of stations, and only the pings can correct it.
 - **Each request is tried four times.** At first one late answer failed the whole poll, and the figure lapsed. The test of a real gate showed that in 2 of 5 runs under noise, where the agent took over 2 s. I suspect that it was waiting for the kernel's lock on interfaces, but did not show that.
+- **A figure counts only where nothing better is known.** My first rule ignored a figure after 20 s at under 40% of the airtime. A test on real processes showed two harms. A figure that was 10 s late held a sector down for 12 s after a fade, against 2 s with no radio. And one that stuck at 9.6 of 24 Mbps held for as long as it was watched. Now pings overrule the radio wherever they have shown a queue, and idle airtime raises the limit at each poll. The aim is 70% and not 90%, because a radio whose full airtime reads lower than the aim would be let up without end.

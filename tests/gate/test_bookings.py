@@ -99,7 +99,8 @@ def test_streams_are_refused_the_room_of_tomorrows_meeting_and_a_booking_evicts_
         await asyncio.sleep(3)
         assert "does not fit" in book(valley, "council", "12", "tomorrow 19:00")
         assert book(valley, "council", "10", "tomorrow 19:00").startswith("council has")
-        assert await start("late", 5000) is Result.REFUSED
+        late = await client.start(stream("late", valley.homes[8][1], ((5000, 50.0),)))
+        assert (late.result, late.booking) == (Result.REFUSED, "council")
         assert (await client.session("early")).grant.state is State.ACTIVE
         booking(valley, "cancel", "council")
         await asyncio.sleep(3)

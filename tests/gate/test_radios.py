@@ -53,11 +53,30 @@ def test_learning_goes_on_beneath_a_figure_that_is_too_high():
     assert max(sector.air.delays_s) < 0.1 and got_kbps(sector.all) > 8000
 
 
-@pytest.mark.parametrize(("airtime", "is_lifted"), [(0.1, True), (0.95, False), (None, False)])
-def test_a_figure_is_ignored_if_the_radio_stays_idle_at_that_rate(airtime, is_lifted):
+@pytest.mark.parametrize("stuck_kbps", [4000, 18_000])
+def test_a_figure_that_sticks_too_low_is_raised_by_the_idle_airtime(stuck_kbps):
     sector = Sector(answers=False)
-    sector.poll(36, *[4000] * 4, airtime=airtime)
-    assert (got_kbps(sector.all) > 38_000) == is_lifted
+    sector.run(2)
+    for _ in range(4):
+        sector.poll(2, *[stuck_kbps] * 4, airtime=got_kbps(sector.all) / sector.air.kbps)
+    assert got_kbps(sector.all) > 0.65 * sector.air.kbps
+
+
+def test_a_true_figure_holds_while_the_airtime_is_full():
+    sector = Sector(answers=False)
+    sector.air.kbps = 10_000
+    sector.poll(20, *[10_000] * 4, airtime=0.95)
+    assert max(sector.air.delays_s) < 0.01
+
+
+def test_a_late_figure_does_not_prolong_a_fade_that_pings_have_shown():
+    sector = Sector(answers=True)
+    sector.poll(6, *[44_000] * 4)
+    sector.air.kbps = 10_000
+    sector.poll(10, *[44_000] * 4), sector.poll(10, *[10_000] * 4)
+    sector.air.kbps = 44_000
+    sector.poll(8, *[10_000] * 4)
+    assert got_kbps(sector.all) > 36_000
 
 
 def test_a_weak_station_takes_only_its_share_of_the_airtime():

@@ -45,7 +45,7 @@ def test_each_household_is_told_its_own_limit():
     [planned], [weak], [far] = evening.add("south", ceiling_kbps=5000), evening.add("east"), evening.add("south")
     evening.tree.tell(evening.household(weak), Figures(4000, 4000, 1000))
     share = evening.household(far).shares[0]
-    share.quoted = PathPrice(1e-4, 1e-4, 3000, 1e-4, ("mill", "ford"))
+    share.quoted = PathPrice(1e-4, 1e-4, 3000, dearest=1e-4, bottleneck=("mill", "ford"))
     share.quoted_kbps = share.quoted_download_kbps = 3000
     evening.record()
     causes = [evening.use(each).limited_by for each in (crowded, light, planned, weak, far)]
@@ -72,3 +72,10 @@ def test_the_gain_from_doubling_a_sector_is_near_what_doubling_it_gives(tower_mb
 
     before, after = evening_with(18), evening_with(36)
     assert before.gain_kbps == pytest.approx(after.kbps - before.kbps, abs=2500)
+
+
+def test_doubling_a_tower_gains_no_more_than_its_sectors_have_room_for():
+    evening = Evening(StatedLink("tower", mbps=20), StatedLink("north", mbps=24, parent="tower"))
+    evening.add("north", 6)
+    evening.record()
+    assert 2000 < evening.use("tower").gain_kbps < 6000

@@ -7,6 +7,7 @@ until the meeting's viewers do.
 import asyncio
 import logging
 import time
+from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
@@ -16,6 +17,7 @@ from msgspec import Struct
 from airfare.daemon.files import replace_durably
 from airfare.daemon.parameters import BadRequest, name_of, read_body
 from airfare.daemon.rooms import most_booked_kbps, objection, rooms_for
+from airfare.daemon.setbacks import address_of
 from airfare.daemon.settings import Settings
 from airfare.model.bookings import MAX_BOOKINGS, Booking, Meeting
 from airfare.radio.base import Radio
@@ -39,6 +41,8 @@ class Bookings:
         self._settings, self._radio = settings, radio
         self._paths = [each / FILE for each in settings.config.data_dirs]
         self._saved, self._damage = _load(self._paths)
+        if self._damage:
+            log.error("no booking holds, because %s", self._damage)
         self._pending: dict[str, Booking] = {}
         self._kept: list[Booking] = []  # for which the radio keeps room
         self._changing = asyncio.Lock()
@@ -51,6 +55,11 @@ class Bookings:
 
     def meeting_now(self) -> dict[str, Meeting]:
         return {name: each.meeting for name, each in self._coming().items() if each.meeting.since <= time.time()}
+
+    def on_the_way_to(self, to: str) -> str | None:
+        way = self._settings.households.way_to(address) if (address := address_of(to)) else ()
+        links = {f"link {link.name}" for link in way}
+        return next((name for name, each in self._coming().items() if links & each.rooms_kbps.keys()), None)
 
     async def run(self) -> None:
         while True:
@@ -120,15 +129,19 @@ class Bookings:
             self._radio.keep_room(most_booked_kbps(wanted, time.time()))
 
 
+def damage_in(data_dirs: Iterable[Path]) -> str:
+    """Says why the bookings cannot be read, if they cannot."""
+    return _load([each / FILE for each in data_dirs])[1]
+
+
 def _load(paths: list[Path]) -> tuple[_Saved, str]:
     """Also returns why no copy can be read, if there is one. It is then left as it is."""
     copies, damage = [], ""
     for path in paths:
         try:
             copies.append(msgspec.json.decode(path.read_bytes(), type=_Saved))
-        except FileNotFoundError:
+        except (FileNotFoundError, NotADirectoryError):
             pass
         except (OSError, ValueError) as error:
             damage = f"{path} cannot be read ({error}). Restore or delete it, and restart the relay"
-            log.error("%s", damage)
     return max(copies, key=lambda each: each.changes, default=_Saved()), "" if copies else damage

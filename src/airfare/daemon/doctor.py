@@ -16,6 +16,7 @@ import aiohttp
 import msgspec
 
 from airfare import __version__
+from airfare.daemon.bookings import damage_in
 from airfare.daemon.config import (
     DATA_DIR,
     EXAMPLE,
@@ -59,6 +60,8 @@ def examine(path: Path) -> Iterator[Finding]:
         yield _key(config)
     yield from _api_host(config.api.host)
     yield from _gate(config)
+    if damage := damage_in(config.data_dirs):
+        yield Finding(Level.FAIL, "disk", f"no booking holds, because {damage}")
     if isinstance(config.radio, LinuxSettings):
         pools = config.gate.households if config.gate else ()
         yield from check_network(config.radio, [pool.prefix for pool in pools if not pool.uploads_to])

@@ -117,8 +117,8 @@ class Records:
             if probing := self._probing.get(link.router or household.witness):
                 probing.add_to(sums)
         for link in reversed(self._tree.links):
-            for direction, group in enumerate(link.groups):
-                _add_group(links[link], WAYS[direction], group, self._tree.curves, mbit[link][direction], seconds)
+            for direction in Direction:
+                _add_link(links[link], link, direction, self._tree.curves, mbit[link][direction], seconds)
                 if link.parent:
                     mbit[link.parent][direction] += mbit[link][direction]
         for (name, way), shares in hops.items():
@@ -147,6 +147,10 @@ def _room_kbps(group: Group) -> float:
     return group.part * group.capacity.kbps
 
 
+def _free_kbps(group: Group) -> float:
+    return max(_room_kbps(group) - group.load.kbps - group.all_streams_kbps, 0)
+
+
 def doubling_gain_kbps(group: Group, curves: Curves) -> float:
     """At best its price falls to nothing. The other prices on its households' paths still hold them back then, and so
     does the room that is left on the links before it. It assumes that those households would take all that they got.
@@ -157,8 +161,7 @@ def doubling_gain_kbps(group: Group, curves: Curves) -> float:
         gain_kbps = min(gain_kbps, load.kbps * (curves.film_kbps(paid - group.price) / curves.film_kbps(paid) - 1))
     cost, nearer = group.cost, group.parent
     while nearer:
-        free_kbps = _room_kbps(nearer) - nearer.load.kbps - nearer.all_streams_kbps
-        gain_kbps = min(gain_kbps, max(free_kbps, 0) / cost)
+        gain_kbps = min(gain_kbps, _free_kbps(nearer) / cost)
         cost, nearer = cost * nearer.cost, nearer.parent
     return gain_kbps
 
@@ -219,7 +222,8 @@ def _add_activity(sums: Sums, share: Share, seconds: float) -> None:
         sums.figures[DOWNLOADS_S if share.is_download else VIEWERS_S] += seconds
 
 
-def _add_group(sums: Sums, way: int, group: Group, curves: Curves, mbit: float, seconds: float) -> None:
+def _add_link(sums: Sums, link: Link, direction: Direction, curves: Curves, mbit: float, seconds: float) -> None:
+    way, group = WAYS[direction], link.groups[direction]
     figures, capacity_mbit = sums.figures, group.capacity.kbps * PAYLOAD_MBIT * seconds
     figures[way + _MBIT] += mbit
     if capacity_mbit < math.inf:
@@ -229,4 +233,6 @@ def _add_group(sums: Sums, way: int, group: Group, curves: Curves, mbit: float, 
         figures[way + _CONGESTED_S] += seconds
         figures[way + _CONGESTED_MBIT] += group.part * capacity_mbit
         figures[way + _HOUSEHOLD_S] += group.busy * seconds
-        figures[way + _GAIN_MBIT] += doubling_gain_kbps(group, curves) * PAYLOAD_MBIT * seconds
+        beyond = (child.groups[direction] for child in link.children.values())
+        beyond_kbps = math.inf if link.households else sum(_free_kbps(each) for each in beyond if each.busy)
+        figures[way + _GAIN_MBIT] += min(doubling_gain_kbps(group, curves), beyond_kbps) * PAYLOAD_MBIT * seconds

@@ -22,6 +22,7 @@ from airfare.model.history import Activities, BusiestHour, Kind, Series, Suffere
 MOST_PERIODS = 1500  # in a series, which is a day by the minute
 MOST_HOURS = 8 * 24  # from which the worst are added up. A longer time is added up from its days
 TURN_ROWS = 32  # about 2 ms
+LEAST_CONGESTED_S = 10  # Any link is full for a moment when a transfer begins.
 LEAST_HOUR_S = 600  # that must have been recorded for an hour to be the busiest
 SUFFERING = {Kind.LINK: Figure.HOUSEHOLD_S, Kind.HOUSEHOLD: Figure.CONGESTED_S}
 NO_BLOCK = -1
@@ -91,7 +92,14 @@ class Reader:
                 total = period_of(first, seconds, totals[number].figures, totals[number].causes, file.name_of)
                 return Sufferer(subjects[number].key, subjects[number].name, total, totals[number].worst[1])
 
-            return Worst(span_s, seconds, *([*map(sufferer, ranked[kind])] for kind in Kind))
+            return Worst(
+                span_s,
+                seconds,
+                *(
+                    [each for each in map(sufferer, ranked[kind]) if each.total.worse.congested_s >= LEAST_CONGESTED_S]
+                    for kind in Kind
+                ),
+            )
 
     async def busiest_hour(self, path: Path, since: float, until: float) -> BusiestHour:
         async with self._reading(path) as file:
