@@ -38,16 +38,17 @@ Runs with a stall, of seven moments, on four hops:
 | hops | paused relay | 0.9 s | 1.1 s | 1.3 s | 1.5 s |
 | --- | --- | --- | --- | --- | --- |
 | 3 ms | the home, before | 2 | 7 | 7 | 7 |
-| 3 ms | the home | 0 | 0 | 0 | 1 |
+| 3 ms | the home | 0 | 0 | 0 | 2 |
 | 3 ms | any other | 0 | 0 | 0 | 2 to 3 |
-| 150 ms | the home | 0 | 0 | 2 | 3 |
-| 150 ms | the next | 0 | 0 | 0 | 5 |
-| 150 ms | the fourth hop's end | 4 | 7 | 7 | 7 |
+| 150 ms | the home | 0 | 0 | 2 | 4 |
+| 150 ms | the next | 0 | 0 | 0 | 6 |
+| 150 ms | the fourth hop's end | 3 | 7 | 7 | 7 |
 
 A pause begins up to 0.35 s after a heartbeat, so the stalls that remain follow silences that [the proof](which-wrong-answers-no-design-avoids.md#w25-a-starved-relay-stalls-streams-on-whole-routes) covers.
 Eight pauses of 0.9 s in a row on eight slow hops stall 2 runs of 12, against about half.
 
 **What it costs.** A crash near the home is reported up to 0.7 s later. A preemption that a paused relay holds is later by as much, and a cut of upper layers is not.
+The saved chaos run 304600116 has become late with its own seed. With twelve seeds of loss it is late with ten, and was with eight before. The scorecard's evenings were not compared.
 
 **Wrong guesses.**
 

@@ -94,7 +94,7 @@ def late_after_two_faults(record: Record) -> None:
 
 def late_beside_a_slow_relay(record: Record) -> None:
     record.exchanges.append(Exchange(-1, "a", "status", None, None, 19, 19.1, 200, {"turn_gap_s": 1}))
-    retold(5, 21.6, grant(7, state="stalled"))(record)
+    retold(5, 21.94, grant(7, state="stalled"))(record)
 
 
 def stalled_by_a_bystander(record: Record) -> None:
@@ -443,7 +443,7 @@ LIES = {
     "a needless preemption": (air.preemption, preempted(11.5, FULL)),
     "a late stall": (timely.stalls, retold(5, 23.1, grant(7, state="stalled"))),
     "a late stall after two faults": (timely.stalls, late_after_two_faults),
-    "a slow stall on a short path": (timely.stall_bound, retold(5, 21.6, grant(7, state="stalled"))),
+    "a slow stall on a short path": (timely.stall_bound, retold(5, 21.94, grant(7, state="stalled"))),
     "a slow stall beside a relay that takes turns": (timely.stall_bound, late_beside_a_slow_relay),
     "a stall for a fault elsewhere": (timely.service, stalled_by_a_bystander),
     "an overload before a break": (air.overload, overloaded_before_a_break),

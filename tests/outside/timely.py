@@ -13,6 +13,7 @@ from .valley import hops
 
 STALL_S = 3
 NOTICE_S = 1.07
+LONGEST_SILENCE_S = 1.77
 HOP_S = 0.18
 LOST_NEWS_S = 0.45
 FORGIVEN_S = 1.05
@@ -40,7 +41,8 @@ class Outage:
     @property
     def reckoned_s(self) -> float:
         """What the documented timers add up to, for this path and these faults."""
-        return NOTICE_S + HOP_S * (len(self.path) - 1) + sum(map(self._delay_s, self.further))
+        alone_s = max(NOTICE_S + HOP_S * (len(self.path) - 1), LONGEST_SILENCE_S)
+        return alone_s + sum(map(self._delay_s, self.further))
 
     def _delay_s(self, fault: Fault) -> float:
         lost_s = FROZEN_HOME_S if breaks(fault, {self.path[0]}) else LOST_NEWS_S
@@ -110,9 +112,10 @@ def preempted_on_a_break(history: History) -> Iterator[Case]:
 
 
 def stall_bound(history: History) -> Iterator[Case]:
-    """A stall takes 1.07 s, 0.18 s a hop, and what further faults add. Doing the harm and hearing of it get 0.1 s.
+    """A stall takes 1.77 s, or 1.07 s and 0.18 s a hop if that is more, and what further faults add.
 
-    Those are the timers for a relay that falls silent. A loss in one direction has only the 3 s of `stalls`.
+    Doing the harm and hearing of it get 0.1 s. Those are the timers for a relay that falls silent.
+    A loss in one direction has only the 3 s of `stalls`.
     """
     silences = (outage for outage in _outages(history) if outage.fault.harm != "loss")
     return (outage.within(outage.reckoned_s + LEVER_S) for outage in silences)
