@@ -166,6 +166,8 @@ class Sharing:
         if path.target < path.ceiling or now < path.declined_at + c.DECLINED_S:
             return path.target
         worthwhile = path.curve.demand(path.route.price + path.facts.rent / 2000, path.curve.top)
+        if self._is_still and all(group.calm_since < path.declined_at for group in path.route.shares):
+            worthwhile = min(worthwhile, _free_layers(path, path.curve.kbps[path.target]))  # or it would decline again
         return min(max(path.target, worthwhile), path.radio_limit)
 
     def plan(self, now: float, orders: Orders, waiting: Collection[Path]) -> None:
@@ -275,7 +277,7 @@ def _may_be_refused_elsewhere(path: Path, now: float) -> bool:
 
 
 def _free_layers(path: Path, counted_kbps: float) -> int:
-    """Returns the layers that a new path can have at no cost to the admitted streams, however capacities wobble."""
+    """Returns the layers that a path can have at no cost to the admitted streams, however capacities wobble."""
     shares = [(group, share) for group, share in path.route.shares.items() if share and group.load.certain]
     room = min([(MAX_LOAD / c.WOBBLE - group.load.planned) / share for group, share in shares], default=math.inf)
     return bisect(path.facts.terms.rates, counted_kbps + room)
