@@ -106,7 +106,7 @@ class AirPrice:
             return
         fullest = max(each.airtime for each in senders)
         overload = max(overload, math.log(fullest / SENDERS_TARGET))
-        discomfort = min(discomfort, sent.downloads / LEAST_DOWNLOADS - 1)
+        discomfort = min(discomfort, (sent.downloads - LEAST_DOWNLOADS) / sent.airtime)
         room = math.log(sent.households / LEAST_AIRTIME)
         excess = max(min(max(overload, discomfort), room, 1), -1)
         paid, held = sent.households / sent.slope, sent.downloads + FILMS_YIELD * (sent.households - sent.downloads)
