@@ -6,6 +6,7 @@ from random import Random
 
 from airfare.protocol.constants import MAX_LOAD
 from airfare.protocol.ports import FENCES_MOVE_S, LinkUse
+from airfare.radio.capacity.delivery import Counts
 from airfare.radio.discovery import Self
 from airfare.radio.frames import HEADER_BYTES
 from airfare.radio.neighbourhood import Neighbourhood
@@ -16,7 +17,7 @@ STALL_S = 0.8  # A wait this long keeps control datagrams from the neighbour, an
 
 
 class Bridge:
-    def __init__(self, queue_bytes=15_000, claimed_kbps=20_000, burst_bytes=4500):
+    def __init__(self, queue_bytes=15_000, claimed_kbps=20_000, burst_bytes=4500, is_only_link=False):
         self.true_kbps = self._claimed_kbps = claimed_kbps
         self.top_kbps, self.noise, self.rivals_kbps = LADDER[-1], 0.0, 0
         self.way_back_s = 0.0  # for which receipts queue
@@ -26,6 +27,10 @@ class Bridge:
         self._random, self._serials, self._flying = Random(1), count(), []
         self._returning = []
         self._steps = self._debt_bytes = self._unsent_bytes = self._heard_at = self._resumes_at = 0
+        self._sent_bytes = self._arrived_bytes = self._queued_bytes = 0
+        if is_only_link:
+            self._ends["a"].read_counts = lambda: Counts(self._sent_bytes, 0)
+            self._ends["b"].read_counts = lambda: Counts(0, self._arrived_bytes)
         self.run(5)
 
     @property
@@ -46,14 +51,21 @@ class Bridge:
                 self._tick(self._steps * STEP_S)
         return dropped
 
+    def fall_silent(self, seconds):
+        """Whatever is sent meanwhile waits, and then leaves at the full rate."""
+        self._debt_bytes += 125 * self.true_kbps * seconds
+        self._queue_bytes += 125 * self.true_kbps * seconds
+
     @property
     def _wait_s(self):
         return max(self._debt_bytes - self._burst_bytes, 0) / 125 / self.true_kbps
 
     def _enqueue(self, size):
+        self._sent_bytes += size
         if self._debt_bytes + size > self._burst_bytes + self._queue_bytes:
             return None
         self._debt_bytes += size
+        self._queued_bytes += size
         return self._wait_s
 
     def _tick(self, now):
@@ -62,8 +74,8 @@ class Bridge:
             for frame in self._ends[name].look_around(now, Self(name, 36, bytes(6), (name.encode(),))):
                 other.hear(now, name.encode(), frame.kind, frame.payload)
         while self._flying and self._flying[0][0] <= now:
-            arrived_at, _, probe = heapq.heappop(self._flying)
-            receipts = b.hear(now, b"a", probe.kind, probe.payload, now - arrived_at)
+            arrived_at, _, probe, self._arrived_bytes = heapq.heappop(self._flying)
+            receipts = b.hear(arrived_at, b"a", probe.kind, probe.payload)
             self._returning += [(now + self.way_back_s, receipt) for receipt in receipts]
         while self._returning and self._returning[0][0] <= now:
             receipt = self._returning.pop(0)[1]
@@ -71,7 +83,7 @@ class Bridge:
         for probe in a.learn(now, {"b": self._claimed_kbps}, {}, self._allocate(now)):
             wait_s = self._enqueue(len(probe.payload) + HEADER_BYTES)
             if wait_s is not None and self._random.random() >= self.noise:
-                heapq.heappush(self._flying, (now + wait_s, next(self._serials), probe))
+                heapq.heappush(self._flying, (now + wait_s, next(self._serials), probe, self._queued_bytes))
 
     def _allocate(self, now):
         self.kbps, self._heard_at = 0, now if self._wait_s < STALL_S else self._heard_at

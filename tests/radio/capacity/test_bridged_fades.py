@@ -114,3 +114,29 @@ def test_a_lightly_loaded_link_has_room_again_after_a_dip_that_only_its_delay_ha
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a burst outlasts two thorough trains")
 def test_a_fade_behind_a_burst_of_a_megabyte_never_seems_over_until_it_is():
     test_a_fade_behind_a_shapers_burst_never_seems_over_until_it_is(1500, 1_000_000)
+
+
+@pytest.mark.parametrize("queue_bytes", [15_000, 60_000, 600_000])
+@pytest.mark.parametrize("true_kbps", [100, 250, 400])
+def test_between_two_relays_a_fade_under_the_base_layer_ends_the_stream_within_2_s_and_for_good(true_kbps, queue_bytes):
+    bridge = faded(true_kbps, 2, queue_bytes=queue_bytes, is_only_link=True)
+    assert not any(bridge.run(0.5) or bridge.kbps for _ in range(200))
+    bridge.true_kbps = 20_000
+    bridge.run(30)
+    assert bridge.kbps
+
+
+@pytest.mark.parametrize("queue_bytes", [15_000, 60_000])
+@pytest.mark.parametrize(("true_kbps", "kbps"), [(700, 500), (1500, 1000), (3000, 2000)])
+def test_between_two_relays_a_fade_that_leaves_room_costs_no_packet_after_2_s(true_kbps, kbps, queue_bytes):
+    bridge = faded(true_kbps, 2, queue_bytes=queue_bytes, is_only_link=True)
+    assert (bridge.run(20), bridge.kbps) == (0, kbps)
+
+
+@pytest.mark.parametrize("seconds", [0.3, 0.6])
+def test_between_two_relays_neither_a_silence_nor_loss_is_taken_for_a_fade(seconds):
+    bridge = Bridge(600_000, is_only_link=True)
+    bridge.noise, bridge.top_kbps = 0.2, 1000
+    for _ in range(10):
+        bridge.fall_silent(seconds)
+        assert all(bridge.run(0.1) == 0 and bridge.kbps for _ in range(50))

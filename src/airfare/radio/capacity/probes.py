@@ -11,6 +11,7 @@ from collections.abc import Callable
 
 from msgspec import Struct
 
+from airfare.radio.capacity.delivery import Counts, Delivery
 from airfare.radio.capacity.health import LONG_S
 from airfare.radio.capacity.padded import PADDED_KBIT, PADDING_BYTES, TRAIN_LENGTH, Trains, Witnesses
 from airfare.radio.capacity.readings import Reading
@@ -32,6 +33,7 @@ class CapacityProbe(Struct, frozen=True, array_like=True):
 
 class Receipt(Struct, frozen=True, array_like=True):
     arrivals: tuple[tuple[int, int], ...]  # a nonce and its time in milliseconds, oldest first
+    received_bytes: int | None = None  # by its interface, as of the last of those, if that has only this link
 
 
 class Prober:
@@ -47,9 +49,12 @@ class Prober:
         self._delivered = self._lost = 0
         self._arrivals: deque[tuple[int, int]] = deque(maxlen=LISTED)
         self._witnesses, self._trains = Witnesses(), Trains()
+        self._delivery = Delivery()
         self._fell_silent = False  # since the last train. A deep fade can fill a queue that fast.
 
-    def probe(self, now: float, nonce: int) -> CapacityProbe:
+    def probe(self, now: float, nonce: int, counts: Counts | None = None) -> CapacityProbe:
+        if counts:
+            self._delivery.note_probe(now, nonce, counts.sent)
         self.due = now + PROBE_S
         self._out[nonce] = now
         return CapacityProbe(nonce)
@@ -67,9 +72,9 @@ class Prober:
             self._witnesses.out[nonces[0]] = now
         return [CapacityProbe(nonce, bytes(PADDING_BYTES)) for nonce in nonces]
 
-    def answer(self, now: float, probe: CapacityProbe) -> Receipt:
+    def answer(self, now: float, probe: CapacityProbe, counts: Counts | None = None) -> Receipt:
         self._arrivals.append((probe.nonce, round(now * 1000)))
-        return Receipt(tuple(self._arrivals))
+        return Receipt(tuple(self._arrivals), counts.received if counts else None)
 
     def take(self, receipt: Receipt) -> None:
         """A queue keeps its order, so a probe that a later one has overtaken is lost."""
@@ -83,6 +88,14 @@ class Prober:
                 self._lost += self._witnesses.overtaken_by(sent_at, self._delay_s)
                 self._trains.overtaken_by(sent_at)
                 self.has_met_a_queue |= self._lost > lost or self._delay_s > LONG_S
+
+    def measure(self, now: float, receipt: Receipt) -> None:
+        if receipt.arrivals and receipt.received_bytes is not None and self._transits:
+            nonce, arrived_ms = receipt.arrivals[-1]
+            self._delivery.note_arrival(now, nonce, arrived_ms / 1000, receipt.received_bytes, min(self._transits))
+
+    def delivered_kbps(self, now: float) -> float:
+        return self._delivery.kbps(now)
 
     def read(self, now: float) -> Reading:
         """Silence counts as a wait, but never as loss: the link may be cut, or its receipts held up on the way back."""
