@@ -28,8 +28,8 @@ SATURATED_LEAP = 1.1  # So its price leaps again each time that the last leap ha
 FREE_WIRE = 0.6  # A wire with a lighter load has no price. If it fills again, its relay's own queue shares it out.
 
 SHORT_WAIT_S = 0.022  # at which each target stays as it is
-LONG_WAIT_S = 0.08
-LEAST_DOWNLOADS = 0.16  # of the airtime is left to downloads, however long the short waits are
+LONG_WAIT_S = 0.07
+LEAST_DOWNLOADS = 0.22  # of the airtime is left to downloads at a short wait, and less at a longer one
 LEAST_AIRTIME = 0.05  # is left to households, however much else is sent
 
 FIRST_TARGET = 0.8
@@ -59,6 +59,11 @@ class Sending(Struct, frozen=True, array_like=True):
 def together(parts: Collection[Sending]) -> Sending:
     waits_s, *sums = zip(*map(astuple, (Sending(), *parts)), strict=True)
     return Sending(max(waits_s), *map(sum, sums))
+
+
+def _left_to_downloads(wait_s: float) -> float:
+    lateness = (wait_s - SHORT_WAIT_S) / (LONG_WAIT_S - SHORT_WAIT_S)
+    return max(LEAST_DOWNLOADS * min(1 - lateness, 1), LEAST_AIRTIME)
 
 
 class Target:
@@ -106,7 +111,7 @@ class AirPrice:
             return
         fullest = max(each.airtime for each in senders)
         overload = max(overload, math.log(fullest / SENDERS_TARGET))
-        discomfort = min(discomfort, (sent.downloads - LEAST_DOWNLOADS) / sent.airtime)
+        discomfort = min(discomfort, (sent.downloads - _left_to_downloads(sent.wait_s)) / sent.airtime)
         room = math.log(sent.households / LEAST_AIRTIME)
         excess = max(min(max(overload, discomfort), room, 1), -1)
         paid, held = sent.households / sent.slope, sent.downloads + FILMS_YIELD * (sent.households - sent.downloads)
