@@ -57,7 +57,7 @@ class Row:
             home.share = household.shares[home.uploads]
         self.now, self._ticks, self._hop_ticks = 0.0, 0, round(hop_s / TICK_S)
         self._mail, self._queues_s, self._draw = defaultdict(list), [0.0] * relays, random.Random(1)
-        self.loss = 0.0
+        self.loss, self.unpriced_kbps = 0.0, {}
 
     def run(self, seconds):
         return [self._tick() for _ in range(round(seconds / TICK_S))]
@@ -68,7 +68,7 @@ class Row:
 
     def _tick(self):
         self.now, self._ticks = self.now + TICK_S, self._ticks + 1
-        sent = defaultdict(float, self.streams_kbps)
+        sent = defaultdict(float, self.streams_kbps | self.unpriced_kbps)
         for home in self.homes:
             alone_kbps = 3 * min(map(self.links.get, home.hops)) / len(self.homes) ** 0.5  # as TCP overshoots
             most_kbps = min(alone_kbps, math.inf if home.is_download or home.uploads else TOP_KBPS)

@@ -87,7 +87,21 @@ def test_households_give_way_to_a_stream_and_take_back_what_it_leaves():
     assert sum(mean_kbps(row)) > 0.8 * FITS * LINK_KBPS
 
 
-def test_households_keep_some_air_beside_a_sender_that_pays_no_price():
+def test_households_do_not_hand_the_air_to_traffic_that_pays_no_price():
+    row = Row(3, LINK_KBPS, [Home(n, 0, 1, is_download=True) for n in range(4)])
+    row.run(40)
+    row.unpriced_kbps[2, 1] = LINK_KBPS
+    row.run(30)
+    assert sum(mean_kbps(row)) > 0.7 * FITS * LINK_KBPS
+
+
+def test_a_download_among_many_films_keeps_a_sixth_of_an_equal_share():
+    row = Row(2, LINK_KBPS, [Home(n, 0, 1, is_download=n == 0) for n in range(30)])
+    row.run(40)
+    assert mean_kbps(row)[0] > FITS * LINK_KBPS / 30 / 6
+
+
+def test_households_keep_some_air_beside_a_stream_that_is_granted_all_of_it():
     row = Row(3, LINK_KBPS, [Home(n, 0, 1, is_download=True) for n in range(4)])
     row.streams_kbps[2, 1] = LINK_KBPS
     row.run(60)

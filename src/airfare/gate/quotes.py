@@ -19,6 +19,7 @@ ASK_S, ASK_S_PER_HOUSEHOLD = 0.15, 0.0005  # between questions to the relay, whi
 LASTS_S = 2.0  # A household has no ceiling once its quote is this old.
 GROWING_S = 3.0  # for a first quote to come back over seven slow hops
 LEAST_KBPS = 64  # of a ceiling, so that connections stay open
+LEAST_SHARE = 0.25  # of an equal share, at any price
 STEP = 1.04  # A ceiling follows only changes above this, which spares most classes a change at most answers.
 ACKNOWLEDGING = 0.1  # A direction with less than this share of the other's rate has no claim to an equal share.
 RISEN = 1.5  # A path whose figures rise by this factor has come out of a fade.
@@ -83,6 +84,7 @@ class Quotes:
             share.quoted, (film_kbps, download_kbps) = path, _ceilings_kbps(self._tree.curves, path)
             if path.price:  # A sudden step would leave the air idle until the price had followed.
                 download_kbps = film_kbps * (download_kbps / film_kbps) ** _yielded(share)
+            film_kbps, download_kbps = (max(each, LEAST_SHARE * path.equal_kbps) for each in (film_kbps, download_kbps))
             share.quoted_kbps = _followed(share.quoted_kbps, share.weight * film_kbps)
             share.quoted_download_kbps = _followed(share.quoted_download_kbps, share.weight * download_kbps)
         if self._tree.households.get(household.listed.prefixes) is household:
@@ -130,7 +132,7 @@ def _followed(old_kbps: float, payload_kbps: float) -> float:
 def _draw(share: Share, curves: Curves, *, is_busy: bool) -> Draw:
     """One that uses less than its price allows counts as if it paid the price at which it would begin to yield."""
     path = share.quoted
-    kbps = share.use_kbps / PACE_HEADERS
+    kbps = (share.use_kbps + share.latest_kbps) / 2 / PACE_HEADERS
     if kbps < 1:
         return Draw()
     film_price, download_price = _yielding_prices(
@@ -138,4 +140,5 @@ def _draw(share: Share, curves: Curves, *, is_busy: bool) -> Draw:
     )
     yields_at = film_price * (download_price / film_price) ** _yielded(share)
     slope = math.ceil(kbps * path.airtime / max(path.price, yields_at))
-    return Draw(round(kbps), min(slope, ANY_KBPS), share.weight * is_busy, share.is_download)
+    can_yield = share.quoted_download_kbps > STEP**2 * LEAST_SHARE * share.weight * PACE_HEADERS * path.equal_kbps
+    return Draw(round(kbps), min(slope, ANY_KBPS), share.weight * is_busy, share.is_download and can_yield)

@@ -21,7 +21,7 @@ class Draw(Struct, frozen=True, array_like=True):
     kbps: Amount = 0
     slope: Amount = 0  # the kbps that it would give up if the price of airtime rose by 1 all along its path
     weight: Annotated[float, Meta(ge=0, le=1e6)] = 0  # while it is busy
-    is_download: bool = False
+    is_download: bool = False  # and could still be slowed
 
 
 class Demand(Struct, frozen=True, array_like=True):

@@ -65,6 +65,7 @@ class Note(Struct, frozen=True, array_like=True):
     highest: Tariff  # of the groups that it is in
     beat_s: Annotated[float, Meta(ge=0, le=LONGEST_BEAT_S)]
     hears_households: bool
+    has_unpriced: bool  # Much of its group's load has no grant and pays no price.
     link: Sending = Sending()  # the part that it sends to the reader
     demands: tuple[Demand, ...] = ()
     quotes: tuple[tuple[Quote, tuple[Packed, ...]], ...] = ()
@@ -217,7 +218,14 @@ class Exchange:
                 if sent[0] >= BUSY_AIRTIME * kbps and neighbour in ours:
                     self.busy.add(way)
                 wait_s = port.waits_s.get(neighbour, 0) if way in self.busy else 0
-                rates = *sent, link.kbps, link.downloads_kbps, link.slope, link.weights
+                rates = (
+                    *sent,
+                    port.granted_kbps.get(neighbour, 0),
+                    link.kbps,
+                    link.downloads_kbps,
+                    link.slope,
+                    link.weights,
+                )
                 sendings[way] = Sending(wait_s, *(each / kbps for each in rates))
         return sendings
 
@@ -229,7 +237,7 @@ class Exchange:
             known = {self._name, *heard}
             hidden = (each for note in heard.values() for sender, each in note.receiving if sender not in known)
             parts = *(sendings[each] for each in own), *(note.sending for note in heard.values()), *hidden
-            group.step(seconds, parts)
+            group.step(seconds, parts, is_near_unpriced=any(note.has_unpriced for note in heard.values()))
         before, self._tariffs = self._tariffs, {}
         for way in self.groups:
             own, heard = self._around(way)
@@ -286,7 +294,8 @@ class Exchange:
         senders = [(way.neighbour, each) for way, (_, each) in self._receiving.items() if way.port == name]
         receiving = tuple(nlargest(MOST_SENDERS, senders, key=lambda each: each[1].airtime))
         hears_households = bool(partners) or any(each.sending.households for each in heard)
-        note = Note(sending, receiving, own, self._tariffs.get(radio, FREE), beat_s, hears_households)
+        has_unpriced = radio in self.groups and self.groups[radio].has_unpriced
+        note = Note(sending, receiving, own, self._tariffs.get(radio, FREE), beat_s, hears_households, has_unpriced)
         for way in partners:
             quoted = defaultdict(list)
             for address in self._demands.get(way, ()):

@@ -11,7 +11,7 @@ from collections.abc import Collection
 from typing import Annotated, TypeAlias
 
 from msgspec import Meta, Struct
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from airfare.model.quotes import ANY_KBPS, MAX_PRICE, Tariff
 
@@ -30,7 +30,9 @@ FREE_WIRE = 0.6  # A wire with a lighter load has no price. If it fills again, i
 SHORT_WAIT_S = 0.022  # at which each target stays as it is
 LONG_WAIT_S = 0.07
 LEAST_DOWNLOADS = 0.22  # of the airtime is left to downloads at a short wait, and less at a longer one
-LEAST_AIRTIME = 0.05  # is left to households, however much else is sent
+HEEDED = 1.25  # times the households' airtime is the most that counts, besides the grants
+MUCH_UNPRICED = 0.15  # of the airtime, beyond that
+LEAST_AIRTIME = 0.05  # is left to households, however much is granted
 
 FIRST_TARGET = 0.8
 MOST_TARGET = 1.2  # Some links of a group can send at the same time.
@@ -50,6 +52,7 @@ class Sending(Struct, frozen=True, array_like=True):
     airtime: Figure = 0
     sustained: Figure = 0  # the least that it has been in the last few readings
     peak: Figure = 0  # and the most
+    granted: Figure = 0  # to streams
     households: Figure = 0  # the part that follows prices
     downloads: Figure = 0  # a part of that
     slope: Figure = 0  # of the households' airtime, against the price
@@ -59,6 +62,11 @@ class Sending(Struct, frozen=True, array_like=True):
 def together(parts: Collection[Sending]) -> Sending:
     waits_s, *sums = zip(*map(astuple, (Sending(), *parts)), strict=True)
     return Sending(max(waits_s), *map(sum, sums))
+
+
+def _heeded(sending: Sending, part: float, *, counts_wait: bool) -> Sending:
+    airtime, sustained, peak = part * sending.airtime, part * sending.sustained, part * sending.peak
+    return replace(sending, wait_s=sending.wait_s * counts_wait, airtime=airtime, sustained=sustained, peak=peak)
 
 
 def _left_to_downloads(wait_s: float) -> float:
@@ -90,6 +98,7 @@ class Target:
 class AirPrice:
     def __init__(self, *, is_shared: bool) -> None:
         self.price = 0.0  # the utility of all the airtime, at the margin
+        self.has_unpriced = False
         first = FIRST_TARGET if is_shared else MOST_TARGET
         self.comfort, self.limit = Target(SHORT_WAIT_S, first), Target(LONG_WAIT_S, first)
         self._equal_kbps, self._free_below = ANY_KBPS, 0 if is_shared else FREE_WIRE
@@ -98,12 +107,12 @@ class AirPrice:
     def tariff(self) -> Tariff:
         return Tariff(self.price, self._equal_kbps)
 
-    def step(self, seconds: float, senders: Collection[Sending]) -> None:
+    def step(self, seconds: float, senders: Collection[Sending], *, is_near_unpriced: bool) -> None:
         """A step is in proportion to the mean price of airtime on the households' paths.
 
         So no household's rate moves by more than the excess, however many there are and however many groups it crosses.
         """
-        sent = together(senders)
+        sent = together(senders := self._heed(senders, is_near_unpriced))
         discomfort, overload = self.comfort.follow(seconds, sent), self.limit.follow(seconds, sent)
         self._equal_kbps = round(SLACK * min(self.limit.load, SENDERS_TARGET) / max(sent.crowd, 1 / ANY_KBPS))
         if not (sent.airtime > self._free_below and sent.households and sent.slope):
@@ -122,6 +131,16 @@ class AirPrice:
         if (shortfall := math.exp(excess) * sent.peak / sent.airtime) < SLACK:
             price = min(price, max(shortfall, DEEPEST_FALL) * paid)
         self.price = min(price, MAX_PRICE) if price > self.price or price > NEGLIGIBLE * paid else 0.0
+
+    def _heed(self, senders: Collection[Sending], is_near_unpriced: bool) -> list[Sending]:
+        """Leaves out most of the traffic that has no grant and pays no price, as from a gate that has died.
+
+        It would take whatever the households gave up, so neither it nor its queue is a reason to slow them.
+        """
+        sent = together(senders)
+        part = min((sent.granted + HEEDED * sent.households) / max(sent.airtime, 1e-6), 1)
+        self.has_unpriced = (1 - part) * sent.airtime > MUCH_UNPRICED
+        return [_heeded(each, part, counts_wait=not (self.has_unpriced or is_near_unpriced)) for each in senders]
 
     def _leap(self, excess: float, senders: Collection[Sending]) -> float:
         """The least price, over what households paid when they sent this. So a leap is not repeated for old news."""
