@@ -28,7 +28,7 @@ SATURATED_LEAP = 1.1  # So its price leaps again each time that the last leap ha
 FREE_WIRE = 0.6  # A wire with a lighter load has no price. If it fills again, its relay's own queue shares it out.
 
 SHORT_WAIT_S = 0.022  # at which each target stays as it is
-LONG_WAIT_S = 0.07
+LONG_WAIT_S = 0.09  # A faded link beside hidden senders waits for 70 ms at any load.
 LEAST_DOWNLOADS = 0.22  # of the airtime is left to downloads at a short wait, and less at a longer one
 HEEDED = 1.25  # times the households' airtime is the most that counts, besides the grants
 MUCH_UNPRICED = 0.15  # of the airtime, beyond that
