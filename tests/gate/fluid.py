@@ -64,6 +64,7 @@ class Sector:
         self.gates = [FluidGate(stated_kbps, households) for _ in range(gates)]
         self.now, self._ticks, self._queues_kbit = 0.0, 0, [0.0, 0.0]
         self.is_shaped = self.is_counted = True
+        self.buffer_kbit = BUFFER_KBIT
         self._has_timestamps, self._each_way_s = has_timestamps, each_way_s
         self._jitter_s, self._draw, self._waits_s = jitter_s, random.Random(1), (0, 0)
 
@@ -89,7 +90,7 @@ class Sector:
             gate.link.groups[direction].capacity.limit_kbps if self.is_shaped else math.inf for gate in self.gates
         ]
         rates = [min(limit, wanted_kbps, 2.5 * kbps) * (only in (None, n)) for n, limit in enumerate(limits)]
-        room_kbps = carried_kbps + (BUFFER_KBIT - queue_kbit) / TICK_S
+        room_kbps = carried_kbps + (self.buffer_kbit - queue_kbit) / TICK_S
         if direction and max(limits) >= kbps:  # The limit comes after the link, so senders find its rate gently.
             room_kbps = min(room_kbps, 1.3 * kbps)
         rates = [rate * min(room_kbps / max(sum(rates), 1), 1) for rate in rates]

@@ -1,4 +1,5 @@
 import math
+import random
 from ipaddress import ip_address
 from itertools import pairwise
 from statistics import fmean, quantiles
@@ -181,3 +182,23 @@ def test_a_gate_that_has_failed_open_takes_no_capacity_from_the_queue_that_has_b
     sector.is_shaped = sector.is_counted = True
     ticks += sector.run(5, 20_000)
     assert min(each.streams_kbps for each in ticks) > 17_000 and down_kbps(ticks[-200:]) > 15_000
+
+
+def test_a_delay_that_grows_for_another_cause_is_soon_ignored():
+    sector = warm()
+    ticks = [tick for step in range(1, 200) for tick in sector.run(TICK_S, 20_000, detour_s=step / 200)]
+    assert down_kbps(ticks) > 0.6 * 19_000
+
+
+def test_jitter_that_begins_at_once_costs_little():
+    sector, draw = warm(), random.Random(1)
+    ticks = [tick for _ in range(200) for tick in sector.run(0.05, 20_000, detour_s=draw.uniform(0.03, 0.15))]
+    assert down_kbps(ticks) > 0.85 * 19_000
+
+
+def test_a_fade_that_deepens_for_two_seconds_is_followed():
+    sector = warm()
+    for kbps in range(20_000, 2000, -225):
+        sector.run(TICK_S, kbps)
+    ticks = sector.run(10, 2000)[120:]
+    assert p95_s(ticks) < 0.08 and down_kbps(ticks) > 0.85 * 2000

@@ -319,3 +319,11 @@ def test_a_household_whose_uploads_fill_a_link_is_told_so():
     warm(towers).run(5)
     words = report_of(towers.tree, "").bottleneck_words("", [each.hop.name for each in towers.tree.links], PathPrice())
     assert words.endswith("while uploads are held by the link north, which carries 5 Mbps for 2 busy households")
+
+
+def test_a_gate_that_only_observes_does_not_take_two_full_sectors_for_their_tower():
+    towers = Towers(*HILL, shapes=False)
+    towers.add("north", 3), towers.add("south", 3)
+    towers.airs["north"][0].kbps, towers.airs["south"][0].buffer_s = 8000, 0.15
+    warm(towers).run(20)
+    assert "hill" not in learned(towers) and "north" in learned(towers)

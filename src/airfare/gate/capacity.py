@@ -36,6 +36,7 @@ TRIAL_S, FALL_S, RISE_S = 0.4, 0.010, 0.030  # A delay that falls and rises by l
 DEEPER_CUTS = 2  # A queue that overflows keeps its delay too, and makes the link seem to carry what it drops.
 LEAST_LOST, HEAVY_LOSS = 4, 0.4  # So many lost probes, and so many for each answered round, show an overflow.
 LONGEST_SPELL_S = 4.0  # A queue that cuts have not drained by then, and twice its own delay, is not ours.
+VAIN_TRIALS = 2  # within that time, through each of which the delay grew, have it ignored for as long
 DEAF_S = 15.0  # for which delay is ignored after two such spells
 
 PAUSE_S = 1.5  # after a queue, until the limit rises
@@ -74,7 +75,9 @@ class _Spell:
     trial: Sample | None = None  # the first since less has been sent
     had_silence: bool = False
     deeper_cuts: int = 0
-    least_delay_s: float = math.inf  # in any trial
+    uncut_kbps: float = math.inf  # the capacity that it showed before any cut had reached the link
+    peak_s: float = 0
+    least_delay_s: float = 0  # in any trial since that peak
     answered: int = 0
     lost: int = 0
 
@@ -89,6 +92,8 @@ class _Spell:
             self.samples.clear()
         self.had_silence = is_silence
         self.answered, self.lost = self.answered + 1, self.lost + sample.lost * (not is_silence)
+        if sample.delay_s > self.peak_s:
+            self.peak_s = self.least_delay_s = sample.delay_s
         self.samples.append(sample)
         while len(self.samples) > 2 and sample.left_at - self.samples[1].left_at >= span_s:
             self.samples.popleft()
@@ -110,14 +115,24 @@ class Capacity:
         self._recent: deque[Sample] = deque(maxlen=2)
         self.jitter_s, self._bends = jitter_s, 0
         self.is_binding = False  # whether a learned limit is being used
-        self._found_kbps = self._told_kbps = math.inf
+        self._found_kbps = self._settled_kbps = self._told_kbps = math.inf
         self._rises_at = self._gave_up_at = self._deaf_until = -math.inf
         self._rising_s = 0.0
+        self._vain_at: deque[float] = deque(maxlen=VAIN_TRIALS)
         self._for_streams = SteadyCapacity()
 
     @property
     def is_queued(self) -> bool:
         return self._spell is not None
+
+    @property
+    def is_cut(self) -> bool:
+        return self._spell is not None and self._spell.cut_at < math.inf
+
+    @property
+    def is_testing(self) -> bool:
+        """Whether its limit is being used, and has risen past the capacity that was last found."""
+        return self.is_binding and self.kbps > self._found_kbps
 
     @property
     def _steadying_s(self) -> float:
@@ -161,6 +176,8 @@ class Capacity:
         """`later_kbit` has entered the link since, if that is known. Returns whether the delay is a new baseline."""
         last = self._recent[-1] if self._recent else None
         is_unexplained = last is not None and _stands_unfed(last, sample)
+        if last:
+            self._look_for_new_jitter(now, last, sample)
         self._note_jitter(sample)
         sample = sample._replace(delay_s=sample.delay_s - JITTER_TIMES * self.jitter_s)
         if not self.learns or now < self._deaf_until:
@@ -178,19 +195,24 @@ class Capacity:
             if self._spell:
                 self._spell.samples.clear()
             return False
-        passed_kbps = self._found_kbps if self.is_binding and self.kbps > self._found_kbps else math.inf
+        passed_kbps = self._found_kbps if self.is_testing else math.inf
         spell = self._spell = self._spell or _Spell(self.kbps, now, sample.delay_s, passed_kbps)
         spell.add(sample, SPAN_S + 2 * self._steadying_s)
         self._measure(now, spell)
         if spell.cut_at == math.inf:
             return False
-        if now > spell.cut_at + LONGEST_SPELL_S + 2 * spell.first_delay_s:
+        if now > spell.cut_at + LONGEST_SPELL_S + 2 * spell.peak_s:
             self._give_up(now, spell)
+        elif self._is_anothers(spell, sample):
+            self._measure_again(now, spell)
+            return False
         elif self._is_distance(spell, sample):
             self.undo()
         else:
             self._drain(now, spell, sample, later_kbit)
             self._confirm(now, spell, sample)
+        if self._spell is None:
+            self._recent.clear()
         return self._spell is None
 
     def undo(self) -> None:
@@ -207,6 +229,15 @@ class Capacity:
         self._rise(seconds, 0)
         self.limit_kbps = self.kbps
 
+    def _look_for_new_jitter(self, now: float, last: Sample, sample: Sample) -> None:
+        """No queue drains faster than time passes. Such a fall shows that the cuts since the last pause were wrong."""
+        fall_s = last.delay_s - sample.delay_s
+        if fall_s - (sample.entered_at - last.entered_at) > FALL_S + 2 * JITTER_TIMES * self.jitter_s:
+            self.jitter_s = max(self.jitter_s, min(fall_s / JITTER_TIMES, MOST_JITTER_S))
+            self.undo()
+            if now < self._rises_at:
+                self.kbps = self.limit_kbps = min(max(self.kbps, self._settled_kbps), self.most_kbps)
+
     def _note_jitter(self, sample: Sample) -> None:
         """One sharp bend, as at the start of a fade, counts for little."""
         if len(self._recent) == 2:
@@ -219,15 +250,21 @@ class Capacity:
         first, last = spell.samples[0], spell.samples[-1]
         if (span_s := last.left_at - first.left_at) < LEAST_SPAN_S + self._steadying_s:
             return
-        kbps, is_growing = (last.kbit - first.kbit) / span_s, last.delay_s - first.delay_s > (1 - GROWING) * span_s
-        is_shrinking = first.delay_s - last.delay_s > (1 - GROWING) * span_s
+        kbps, least_change_s = (last.kbit - first.kbit) / span_s, (1 - GROWING) * span_s
+        is_growing = last.delay_s - first.delay_s > least_change_s + JITTER_TIMES * self.jitter_s
+        is_shrinking = first.delay_s - last.delay_s > least_change_s
+        is_uncut = last.entered_at < spell.cut_at and spell.trial is None
         if spell.cut_at == math.inf:
             is_elastic = (last.elastic_kbit - first.elastic_kbit) / span_s > LEAST_KBPS
             if last.delay_s <= QUEUED_S or kbps < LEAST_KBPS or not (is_elastic or is_growing):
                 return
             spell.cut_at, spell.kbps = now, kbps
+            self._settled_kbps = self.kbps if now >= self._rises_at else self._settled_kbps
         elif is_growing or (is_shrinking and (kbps > spell.kbps or spell.lost)):
-            spell.kbps = max(kbps, LEAST_KBPS)
+            kbps = min(kbps, spell.kbps) if is_growing else kbps  # An overflow's losses would count as carried.
+            spell.kbps = max(kbps, LEAST_KBPS, 0 if is_uncut or spell.lost else spell.uncut_kbps / 2)
+        if is_uncut:
+            spell.uncut_kbps = spell.kbps
         spell.has_grown |= is_growing or spell.overflows
         spell.is_certain |= spell.has_grown
         self.kbps = min(SAFE_SHARE * spell.kbps, spell.before_kbps)
@@ -244,6 +281,13 @@ class Capacity:
         if not spell.has_grown and spell.before_kbps < math.inf:
             self.kbps = max(self.kbps, UNSURE_CUT * spell.before_kbps)
 
+    def _is_anothers(self, spell: _Spell, sample: Sample) -> bool:
+        """Whether the delay has grown through a whole trial, in which far less was sent than the link had carried."""
+        if (trial := spell.trial) is None or (seconds := sample.entered_at - trial.entered_at) < TRIAL_S:
+            return False
+        has_grown = sample.delay_s - trial.delay_s > RISE_S + 2 * JITTER_TIMES * self.jitter_s
+        return has_grown and (sample.kbit - trial.kbit) / seconds < spell.uncut_kbps / 2
+
     def _is_distance(self, spell: _Spell, sample: Sample) -> bool:
         if (trial := spell.trial) is None:
             spell.trial = sample if sample.entered_at >= spell.cut_at else None
@@ -252,7 +296,7 @@ class Capacity:
             return False
         change_s, sent_kbps = sample.delay_s - trial.delay_s, (sample.kbit - trial.kbit) / seconds
         spell.trial, spell.is_certain = sample, spell.is_certain or change_s < -FALL_S
-        if spell.lost and sample.delay_s < min(spell.least_delay_s, spell.first_delay_s) - FALL_S:  # The cuts work.
+        if spell.lost and sample.delay_s < spell.least_delay_s - FALL_S:  # The cuts work.
             spell.least_delay_s, spell.deeper_cuts, spell.cut_at = sample.delay_s, 0, sample.entered_at
         if not -FALL_S < change_s < RISE_S or sent_kbps >= self.kbps:
             return False
@@ -283,6 +327,15 @@ class Capacity:
         if spell.is_confirmed or growth_s > DEEP_S or spell.overflows or stands or is_again:
             self._for_streams.fall(now, self.kbps, is_new=not spell.is_confirmed)
             spell.is_confirmed = True
+
+    def _measure_again(self, now: float, spell: _Spell) -> None:
+        """The link may have faded further during the trial, but not time after time."""
+        self._vain_at.append(now)
+        if len(self._vain_at) == VAIN_TRIALS and now < self._vain_at[0] + LONGEST_SPELL_S:
+            self._deaf_until = now + LONGEST_SPELL_S
+        else:
+            spell.is_confirmed = False  # So that streams stay cut.
+        self.undo()
 
     def _give_up(self, now: float, spell: _Spell) -> None:
         """Someone else's traffic fills the queue, so a cut would only hand the link to it."""

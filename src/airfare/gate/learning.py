@@ -3,23 +3,21 @@
 A queue belongs to the link nearest to the gate whose witnesses all see it. A sector's witnesses are its households,
 and a tower's are one household of each sector. A link's own delay is what its witnesses have met, less what those of
 the link before it met at the same moment. What only one household sees is its own station's.
-
-Where no witness gives timestamps, a delay may be in either direction. It is then blamed on the uploads first, if there
-are any, and on the downloads only once slowing the uploads has not helped.
 """
 
 import math
-from collections import deque
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from heapq import nsmallest
 from typing import NamedTuple
 
-from airfare.gate.capacity import JITTER_TIMES, LEAST_KBPS, QUEUED_S, Sample
-from airfare.gate.delays import LOST_S, Delays, Panel, Round, Totals, Witness
+from airfare.gate.blame import Blame
+from airfare.gate.capacity import JITTER_TIMES, QUEUED_S, Sample
+from airfare.gate.delays import LOST_S, Delays, Panel, Round, Witness
 from airfare.gate.nodes import Link, Node, Station
 from airfare.gate.numbers import Direction
 from airfare.gate.tree import Tree
+from airfare.gate.watching import WatchedCapacity
 
 ROUND_S = 0.05  # between the rounds of a busy link
 QUIET_ROUND_S = 1.0
@@ -31,7 +29,6 @@ WITNESS_S = 20.0  # for which a household is probed after it was last busy, sinc
 STATION_DELAY_S, STATION_S = 0.03, 5.0  # A household that waits so much longer than another is probed for so long.
 HANDOVER_S = 1.0  # for the relay to hear of a new link, and to take its own queue for that link away
 RESUMING_S = 0.3  # after a lapse, in which senders recover from meeting the gate's queues again
-UPLOADS_TRIAL_S, UPLOADS_CLEARED_S = 1.0, 5.0
 FADE, SAME_FADE_S = 0.8, 60.0  # A link has faded below this share of its stated rate. Dips so close are one fade.
 DELAY_WEIGHT = 0.2  # of each round, in the delay that is reported
 
@@ -54,10 +51,7 @@ class _Notes:
 
     ready_at: float
     urgent_until: float = -math.inf
-    round_trips_s: deque[float] = field(default_factory=lambda: deque(maxlen=40))
-    arrived: deque[Totals] = field(default_factory=lambda: deque(maxlen=8))
-    uploads_blamed_at: float = math.inf
-    uploads_cleared_until: float = -math.inf
+    blame: Blame = field(default_factory=Blame)
 
 
 class Learning:
@@ -152,6 +146,7 @@ class Learning:
         """An inner link's queue could not be told from that of its only branch which answers."""
         least = 2 if isinstance(node, Link) and node.children and not node.router else 1
         begun, witnesses = node.panel.begin(self._tree.totals(now, node, Direction.DOWN), least)
+        begun.must_agree = least == 2 and isinstance(node.capacities[0], WatchedCapacity)
         begun.before = before.panel.latest if before else None
         yield from (Question(witness, node, begun) for witness in witnesses)
 
@@ -185,13 +180,12 @@ class Learning:
             notes.urgent_until, self._urgent[node] = now + ALERT_S, None
             if finished.before and not finished.before.is_telling:
                 return
-        notes.round_trips_s.append(whole.round_trip_s)
-        notes.arrived.append(arrived)
+        notes.blame.note(whole.round_trip_s, arrived)
         own = whole.beyond(finished.before.delays if finished.before and finished.before.is_telling else _NO_DELAYS)
         is_blind = own.down_s is None
-        blames_uploads = is_blind and own.is_queued and self._blames_uploads(now, node, notes)
-        if not own.is_queued:
-            notes.uploads_blamed_at = math.inf
+        blames_uploads = is_blind and own.is_queued and notes.blame.direction(now, node.capacities) is Direction.UP
+        if not (is_blind and own.is_queued):
+            notes.blame.drop(up)
         down_s = 0 if blames_uploads else own.round_trip_s if own.down_s is None else own.down_s
         up_s = own.up_s if blames_uploads or not (is_blind and own.is_queued) else 0
         is_distance = False
@@ -206,23 +200,10 @@ class Learning:
                 delay_s if meter.delay_s is None else meter.delay_s + DELAY_WEIGHT * (delay_s - meter.delay_s)
             )
         if is_distance and blames_uploads:
-            notes.uploads_cleared_until = now + UPLOADS_CLEARED_S
+            notes.blame.try_the_other(now, node.capacities)
         elif is_distance:
             for witness in _witnesses_behind(node):
                 witness.forget_baseline()
-
-    def _blames_uploads(self, now: float, node: Node, notes: _Notes) -> bool:
-        first, last = notes.arrived[0], notes.arrived[-1]
-        has_uploads = last.elastic_kbit - first.elastic_kbit > LEAST_KBPS * (last.at - first.at)
-        if now < notes.uploads_cleared_until or not has_uploads:
-            return False
-        notes.uploads_blamed_at = min(notes.uploads_blamed_at, now)
-        is_shrinking = notes.round_trips_s[-1] < 0.9 * max(notes.round_trips_s)
-        if now > notes.uploads_blamed_at + UPLOADS_TRIAL_S and not is_shrinking:
-            node.capacities[Direction.UP].undo()
-            notes.uploads_cleared_until = now + UPLOADS_CLEARED_S
-            return False
-        return True
 
 
 def _seat(now: float, link: Link) -> None:

@@ -6,7 +6,8 @@ loses them when it has long been idle.
 
 import math
 from collections import OrderedDict, deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from itertools import islice
 from typing import NamedTuple, Protocol
 
@@ -64,6 +65,7 @@ class Roster:
         self._unchecked: list[Key] = []
         self._awaited: set[str] = set()  # the prefixes in which the classifier notes strangers
         self._unwritten: list[str] = []  # prefixes that have joined or left those
+        self._moved: list[Household] = []  # whose packets still go to their old classes
         self._await_strangers()
 
     @property
@@ -99,6 +101,15 @@ class Roster:
         for prefix in [self._unwritten.pop() for _ in self._unwritten[:NEW_AT_ONCE]]:
             if not self._has_classes(prefix):
                 self._release(prefix)
+
+    @contextmanager
+    def writing(self) -> Iterator[None]:
+        """Around each writing of the classes. A household that has moved would be unshaped until its new ones exist."""
+        moved, self._moved = self._moved, []
+        yield
+        for household in moved:
+            if self._tree.households.get(household.listed.prefixes) is household:
+                self._direct(household)
 
     def check_routes(self, now: float) -> None:
         """Of some of the households, in turn."""
@@ -137,8 +148,14 @@ class Roster:
         number = self._tree.households[key].number if key in self._tree.households else None
         if placed := self._tree.place(known.household, *route):
             self._prefixes.move(placed.number, placed.link.number)
-            for prefix in key if placed.number != number else ():
-                self._prefixes.put(prefix, placed.number)
+            if number is None:
+                self._direct(placed)
+            elif placed.number != number:
+                self._moved.append(placed)
+
+    def _direct(self, household: Household) -> None:
+        for prefix in household.listed.prefixes:
+            self._prefixes.put(prefix, household.number)
 
     def _is_out_of_place(self, key: Key, route: Route) -> bool:
         """An address that the settings do not name is shaped only where it competes with households that they do."""
