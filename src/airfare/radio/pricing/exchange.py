@@ -165,7 +165,7 @@ class Exchange:
             if port.channel is not None:
                 sendings[Way(name, "")] = together(own.values())
         self._reprice(seconds, sendings)
-        due = [name for name in ports if self._has_news or now >= self._due_at.get(name, 0)]
+        due = [name for name in ports if now + BEAT_S * self._has_news >= self._due_at.get(name, 0)]
         self._has_news = False
         return [letter for name in due for letter in self._letters(now, name, sendings, links)]
 
