@@ -9,6 +9,7 @@ import pytest
 from airfare.radio.discovery import Self
 from airfare.radio.linux.kernel import KernelRoute
 from airfare.radio.linux.plain.gaps import Gaps
+from airfare.radio.settings import InterfaceSettings
 
 GATEWAY, FIRST_ROUTER = ip_address("10.0.0.1"), ip_address("10.0.1.1")
 
@@ -16,6 +17,7 @@ GATEWAY, FIRST_ROUTER = ip_address("10.0.0.1"), ip_address("10.0.1.1")
 def started(path, is_default, holders=()):
     """It has one mesh interface, by which its route to the gateway leaves."""
     interface = mock.Mock(index=1, says=lambda: Self("farm", 36, bytes(6), ()), holders=holders)
+    interface.settings = InterfaceSettings("wlan0")
     entry = mock.Mock(is_default=is_default, all_ways=lambda _: [KernelRoute(1, FIRST_ROUTER)])
     greetings, wire = mock.Mock(relay_at=lambda _: None, hear=lambda *_: None), mock.Mock()
     gaps = Gaps(greetings, [interface], mock.Mock(entry=lambda _: entry), wire, path)
