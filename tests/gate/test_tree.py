@@ -327,3 +327,19 @@ def test_a_gate_that_only_observes_does_not_take_two_full_sectors_for_their_towe
     towers.airs["north"][0].kbps, towers.airs["south"][0].buffer_s = 8000, 0.15
     warm(towers).run(20)
     assert "hill" not in learned(towers) and "north" in learned(towers)
+
+
+@pytest.mark.slow
+def test_thirty_fades_among_72_busy_sectors_are_followed_within_2_s():
+    tops = [StatedLink(f"t{n}", mbps=200) for n in range(12)]
+    towers = Towers(*tops, *(StatedLink(f"s{n}", mbps=20, parent=f"t{n // 6}") for n in range(72)))
+    for n in range(72):
+        towers.add(f"s{n}", 1, 15_000), towers.add(f"s{n}", 1, 0)
+    warm(towers).probes = 0
+    for n in range(0, 60, 2):
+        towers.airs[f"s{n}"][0].kbps = 8000
+    towers.run(2)
+    towers.run(2)
+    assert learned(towers) == {f"s{n}" for n in range(0, 60, 2)}
+    assert max(delay_s(towers, f"s{n}") for n in range(72)) < 0.03
+    assert towers.probes / 4 <= 2 * (MOST_ROUNDS / ROUND_S + 2 * MOST_QUIET)

@@ -13,16 +13,13 @@ from tests.protocol.meshes import LADDERS, ask, epoch_of, link, mesh, rates, sta
 
 
 class Box(Relay):
-    """The host n takes the name h when it restarts. Its neighbours' radios then find h behind either link.
+    """The host n takes the name h when it restarts. Its neighbours' radios then find h behind either link."""
 
-    Both show the same number, as two copies of a virtual machine would. Neighbours would otherwise keep the first box.
-    """
-
-    setup = "lost disk"
+    setup, is_a_clone = "lost disk", True
 
     def __init__(self, name, trust_disk, **options):
         is_copy = name == "n" and not trust_disk
-        options["disk_id"] *= name not in "hn"
+        options["disk_id"] *= not (self.is_a_clone and name in "hn")
         trust_disk |= is_copy and self.setup == "trusted"
         super().__init__("h" if is_copy else name, trust_disk=trust_disk, abandon_after_s=30, **options)
 
@@ -38,6 +35,16 @@ class Box(Relay):
     def poll(self, now):
         outputs = super().poll(now)
         return [replace(each, to=(*each.to, "n")) if "h" in getattr(each, "to", ()) else each for each in outputs]
+
+
+@pytest.fixture(autouse=True, params=[True, False], ids=["a clone", "another box"])
+def is_a_clone(request, monkeypatch):
+    """A clone shows the first box's number, as a copy of a virtual machine would."""
+    monkeypatch.setattr(Box, "is_a_clone", request.param)
+
+
+TAKES_OVER = pytest.mark.parametrize("is_a_clone", [True], indirect=True, ids=["a clone"])
+"""Neighbours keep a running box in favour of any other."""
 
 
 def two_boxes(shared, *events, setup="lost disk", duration_s=90):
@@ -95,6 +102,7 @@ def test_a_neighbour_of_two_boxes_with_one_name_does_not_keep_starting_afresh():
     assert epoch_of(simulation.hosts["a"]) == epoch
 
 
+@TAKES_OVER
 def test_a_box_that_takes_over_again_keeps_what_the_other_has_confirmed_meanwhile():
     simulation = two_boxes("abc", Crash(30, "n"), Crash(60, "h"), Restart(61, "h"))
     change(simulation, 20, "n")
@@ -103,6 +111,7 @@ def test_a_box_that_takes_over_again_keeps_what_the_other_has_confirmed_meanwhil
     assert not [rate for rate in rates(simulation.finish(), "stopped") if rate.t > 25 and rate.kbps]
 
 
+@TAKES_OVER
 def test_a_home_keeps_the_stops_and_caps_that_the_other_box_has_confirmed_while_both_ran():
     simulation = two_boxes("abc", Crash(30, "n"), Crash(60, "h"), Restart(61, "h"))
     simulation.run_until(20)
@@ -158,6 +167,11 @@ def test_a_home_keeps_the_start_of_a_replacement_that_has_its_disk_and_its_two_n
     assert "fresh" in listing(simulation, 190)
 
 
+OWN_VOTERS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see journal/bugs/a-second-box-with-its-own-voters.md"
+)
+
+
 def beside_a_box_with_neighbours_of_its_own():
     """That box makes x, y and z its voters, and is switched off."""
     links = [link("ha", channel=1), link("hb", channel=2), link("na", channel=1, cost=9), link("nb", channel=2, cost=9)]
@@ -168,11 +182,12 @@ def beside_a_box_with_neighbours_of_its_own():
     return simulation
 
 
+@TAKES_OVER
 def test_a_home_names_the_voters_of_the_other_box_that_it_cannot_reach():
     assert beside_a_box_with_neighbours_of_its_own().relay("h").status().missing_voters == ("x", "y", "z")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-second-box-with-its-own-voters.md")
+@pytest.mark.parametrize("is_a_clone", [pytest.param(True, marks=OWN_VOTERS), False], indirect=True)
 def test_a_home_goes_on_although_it_cannot_reach_the_voters_of_the_other_box():
     assert beside_a_box_with_neighbours_of_its_own().grant("capped").state is State.ACTIVE
 
@@ -218,6 +233,7 @@ def test_a_neighbour_of_two_boxes_with_one_name_squeezes_no_start_in(is_on):
     assert not [rate for rate in rates(simulation.finish(), "late") if rate.kbps]
 
 
+@TAKES_OVER
 def test_a_box_that_stands_by_says_nothing_stale_of_what_the_other_has_confirmed():
     simulation = two_boxes("abc", Crash(50, "n"))
     change(simulation, 20, "n")

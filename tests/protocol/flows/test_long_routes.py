@@ -120,7 +120,10 @@ def test_a_stream_whose_route_has_become_slow_keeps_only_its_base_layer_until_th
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("hops", "slowed"), [(16, SLOWED), (8, Control(200, 0)), (8, Control(290, 0))])
+@pytest.mark.parametrize(
+    ("hops", "slowed"),
+    [(16, SLOWED), *((hops, Control(ms, 0)) for hops, ms in [(8, 200), (8, 290), (3, 370), (3, 470), (1, 1400)])],
+)
 @pytest.mark.parametrize("mbps", [1.5, 0.3], ids=["a cut", "a preemption"])
 def test_a_fade_at_the_end_of_a_route_that_has_become_slow_overloads_it_for_under_2_s(hops, slowed, mbps):
     links = [*chain(RELAYS[:hops]), link(RELAYS[hops - 1 : hops + 1], ((0, 40), (55, mbps)))]
