@@ -60,11 +60,6 @@ def measure(gateway: Rooftop, count: int) -> dict[str, object]:
         seconds(lambda: digest() and time.monotonic() > settled_at)
         return taken_s
 
-    def all_have_classes() -> bool:
-        time.sleep(0.5)
-        digest()
-        return gateway.namespace.run("tc class show dev afh_down").count("ceil 20900Kbit") == count
-
     figures: dict[str, object] = {"first reload, s": reload(30)}
     figures |= {"reload of one change, s": reload(20)}
     figures |= {"check, s": command("check", "--config", gateway.config), "why, s": command("why", "hausl 7")}
@@ -75,9 +70,8 @@ def measure(gateway: Rooftop, count: int) -> dict[str, object]:
         time.sleep(10)
         after_s, megabytes = usage(process.pid)
         figures[f"idle {name}, % of a core and MB"] = round(10 * (after_s - before_s), 1), round(megabytes)
-    figures["all have classes, s"] = seconds(all_have_classes)
     return figures | {
-        "gate then, MB": round(usage(gateway.gate.pid)[1]),
+        "gate, MB": round(usage(gateway.gate.pid)[1]),
         "longest wait for the API, s": round(max(pauses), 3),
     }
 

@@ -25,7 +25,6 @@ def test_a_starved_player_is_not_taken_for_a_download_during_one_slow_segment():
     assert "D" not in verdicts("p" + "d" * 30, kbps=100)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a fourth request shows a player")
 def test_a_known_film_stays_one_through_a_long_fade():
     assert "D" not in verdicts("pdpdp" + "d" * 25 + "pd")
 

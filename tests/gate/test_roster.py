@@ -68,6 +68,13 @@ def test_a_listed_household_keeps_its_classes_and_an_idle_one_of_a_pool_loses_th
     assert not village.tree.households and "203.0.113.0/24" not in village.prefixes
 
 
+def test_a_busy_household_in_a_long_list_waits_for_no_idle_ones_classes():
+    listed = [ListedHousehold("", (f"10.65.{n >> 8}.{n & 255}/32",)) for n in range(3000)]
+    (village := Village()).roster.list_households(0, Households(listed))
+    village.see("10.65.11.0")
+    assert list(village.tree.households) == [("10.65.11.0/32",)]
+
+
 def test_an_unnamed_private_address_is_a_household_only_on_an_interface_that_has_named_ones():
     (village := Village()).see("172.16.0.1", "192.168.0.1", "198.51.100.1")
     assert list(village.tree.households) == [FARM.prefixes, ("172.16.0.1/32",)]

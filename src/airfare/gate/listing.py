@@ -1,4 +1,4 @@
-"""Turns the file of households into households and links. docs/gate.md and docs/libreqos.md describe its formats.
+"""Turns the file of households into households and links. docs/gate.md and docs/tree.md describe its formats.
 
 A fault in our own format is refused, since a person has typed it. LibreQoS's files are written by billing systems, so
 whatever LibreQoS puts up with is only noted.

@@ -1,7 +1,7 @@
 """Knows who the households are, and keeps the tree and the classifier's prefixes true to that.
 
-A listed household has its classes from the start. Any other gets them once the classifier has noted its traffic, and
-loses them when it has long been idle.
+The households of a short list have their classes from the start. Any other gets them once the classifier has noted its
+traffic. One that is not listed loses them when it has long been idle.
 """
 
 import math
@@ -22,6 +22,7 @@ from airfare.radio.linux.kernel import Address
 
 ROUTED_AT_ONCE, NEW_AT_ONCE = 128, 100  # households whose routes are looked up in one step, and added in one tick
 STRANGERS_AT_ONCE = 10  # in one tick, since the kernel needs its network lock for a millisecond to add each
+MOST_READY = 300  # In a longer list, households wait for their traffic too, or the busy would wait behind the idle.
 FORGET_S = 600.0  # after which an idle household that is not listed loses its classes
 
 Key = tuple[str, ...]
@@ -58,7 +59,7 @@ class Roster:
     ) -> None:
         """If it `is_lazy`, listed households too get their classes only once they have traffic."""
         self._settings, self._tree, self._prefixes, self._route_to = settings, tree, prefixes, route_to
-        self._is_lazy, self._listed = is_lazy, Households()
+        self._most_ready, self._listed = 0 if is_lazy else MOST_READY, Households()
         self._known: dict[Key, _Known] = {}  # with those whose routes do not lead into the mesh
         self._unlisted: OrderedDict[Key, None] = OrderedDict()  # of those, in line to give way to newcomers
         self._unplaced: deque[Key] = deque()
@@ -71,6 +72,10 @@ class Roster:
     @property
     def is_busy(self) -> bool:
         return bool(self._unplaced or self._unwritten)
+
+    @property
+    def _is_lazy(self) -> bool:
+        return len(self._listed.listed) > self._most_ready
 
     def list_households(self, now: float, households: Households) -> None:
         """A household whose prefixes stay the same keeps its queues, and loses no packet."""

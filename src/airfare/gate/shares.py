@@ -19,7 +19,7 @@ USE_S = 2.0  # over which a household's use is averaged
 BUSY_KBPS = 20
 STEADY_S = 8.0  # of drawing with no rest and no request, after which a household counts as a download
 PLAYERS_STEADY_S = 30.0  # for one that has been asking again and again. A fade can draw one segment out that long
-ASKING_S = 20.0  # over which requests are counted
+ASKING_S, PLAYERS_REQUESTS = 20.0, 1.75  # Requests fade from the count over this time, so that is two close together.
 HEADROOM = 3  # A download that something else holds back is taken to want this many times its use.
 TUNNEL_BEGINS, TUNNEL_ENDS, BULK_IN_A_TUNNEL = 0.95, 0.6, 0.05  # of an equal share, and the last of its UDP
 LEAST_LEFT = 0.03  # of a capacity, even if streams take it all, so that connections stay open
@@ -109,7 +109,7 @@ class Share:
 
     @property
     def is_download(self) -> bool:
-        is_long = self._steady_s >= (PLAYERS_STEADY_S if self._requests >= 2 else STEADY_S)
+        is_long = self._steady_s >= (PLAYERS_STEADY_S if self._requests >= PLAYERS_REQUESTS else STEADY_S)
         return is_long and self._proven_kbps > self.weight * min(self.group.equal_kbps, self.quoted.equal_kbps)
 
     @property
