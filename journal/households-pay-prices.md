@@ -1,11 +1,10 @@
 # Households pay prices from measured use
 
-**Status: built for one gateway before plain routers, and kept as a patch.** There it beats today's gate on calls, bytes, downloads and processor time, and gives about as much video in a fade. On shared 802.11 among relays it is 5 to 7 points of VMAF behind, because its prices do not yet travel between relays. So it has not replaced today's gate.
-The code is `experiments/households-pay-prices.patch`. [What remains](#what-remains) is the list for whoever finishes it.
+**Status: it has replaced the gate that started streams,** which this page calls the old gate. That one is in the history, at `304b185f`. The new one meets the targets for calls' loss, fades and recovery. It [misses](#the-benchmark) those for dry video with BBR, dry downloads with Cubic, each sector's bytes, and a call's delay as an upload begins.
 
 ## The problem
 
-Today's gate makes each busy household a durable stream. It cannot hold an upload to its plan, it manages 500 households, and a call shares one queue with its own household's download. In `python -m benchmarks.sectors` such a call loses 14 to 15% of its packets in its worst 15 s.
+The old gate made each busy household a durable stream. It could not hold an upload to its plan, it managed 500 households, and a call shared one queue with its own household's download. In `python -m benchmarks.sectors` such a call lost 14 to 15% of its packets in its worst 15 s.
 
 ## The design
 
@@ -31,28 +30,32 @@ The choices that matter:
 
 ### The benchmark
 
-`python -m benchmarks.sectors fixed told airfare`, on five cores of a busy AMD EPYC. Each cell has one run with Cubic (seed 367983), and then one with BBR (seed 551267). Both seeds were drawn afresh. Ratios are to the fixed tree, whose queues are FIFOs.
+`python -m benchmarks.sectors fixed told airfare`, on a quiet AMD EPYC with 32 cores, six evenings at once. The old gate (`304b185f`) and the new one (`9de551a7`) ran in turn on the same nine seeds, which were drawn after all tuning: 197771, 886077, 217904, 130811, 601945, 931225, 403221, 435340 and 618642.
+Each cell has the median with Cubic and then with BBR, or the range over both. Ratios are to the fixed tree, whose queues are FIFOs. [The manual](../docs/gate.md#measured) has the new gate's ranges.
 
-| target | the tree, told each rate | today's gate | the patch |
+| target | the tree, told each rate | the old gate | the new gate |
 | --- | --- | --- | --- |
-| dry video, 1.1 times | 1.00, 1.00 | 1.14, 1.00 | **1.07, 1.04** |
-| video in a fade, 1.7 times | 1.83, 1.25 | 2.00, 1.19 | 2.09, **1.35** |
-| seconds frozen, no more | -37, -4 | -39, -3 | -45, -4 |
-| each sector's bytes, 0.9 times | 0.58, 0.84 | 0.61, 0.73 | **0.72**, 0.90 |
-| the same, with a faded tower's sectors together | 0.95, 0.94 | 0.61, 0.82 | 0.92, 0.90 |
-| dry downloads, 0.75 times | 1.00, 1.01 | 0.60, 0.80 | 0.83, 0.80 |
-| a call's loss in any 15 s, under 1% | 21, 22 | 15, 14 | 0.0, 0.1 |
-| its added p95, 50 ms | 623, 591 | 730, 651 | **57**, 34 |
-| a fade is followed, 2 s | never | never | 0.4, 0.6 |
-| 90% is in use again, 5 s | 0.0, 1.0 | 11.7, 6.6 | 1.6, 4.5 |
-| % of a core, with the relay | | 16, 16 | 9, 9 |
+| dry video, 1.1 times | 1.00, 1.00 | 1.12, 1.05 | 1.13, **1.04** |
+| video in a fade, 1.7 times | 1.77, 1.64 | 1.93, 1.80 | 2.15, 1.85; **five runs of 18 miss** |
+| runs frozen for longer, none | 0 | 5 | 0 |
+| each sector's bytes, 0.9 times | 0.84, 0.83 | 0.64, 0.71 | 0.93, **0.88**; **ten runs miss** |
+| dry downloads, 0.75 times | 1.00, 1.00 | 0.61, 0.74 | **0.72**, 0.81 |
+| a call's loss in any 15 s, under 1% | 19 to 34 | 8 to 26 | 0 to 0.2 |
+| its added p95, 50 ms | 489 to 804 | 437 to 1,230 | **56**, 40; **eleven runs miss** |
+| a fade is followed, 2 s | never | never | 0.4 to 1.3 |
+| 90% is in use again, 5 s | 0.1 to 1.0 | 4.1 to 12.2 | 1.2 to 3.0 |
+| a page when dry, s | 0.7 to 0.8 | 0.26 to 0.36 | 0.33 to 0.40 |
+| % of a core, with the relay | | 23 to 28 | 12 to 14 |
 
-The patch's misses are in bold. "Never" means that a call beside its own household's download never had three calm seconds.
+No run meets every target. "Never" means that a call beside its own household's download never had three calm seconds.
 
-- I chose `download_weight = 0.05` after seeing these two seeds at 0.08, so the two dry rows are not free of tuning. At 0.08 they were 1.00 and 0.98 for video, 0.97 and 1.05 for downloads, and calls gained 27 and 35 ms.
-- No fair shaper gives each sector 90% of the fixed tree's bytes under a faded tower. There the fixed tree lets the sector with more connections take the other's share.
-- Today's gate loads a page in 0.3 s on the first seed, against the patch's 0.7 s, since a household that has just begun to draw gets a longer turn. The patch has nothing like that.
-- With `--rough` radios (seed 3, weight 0.036) the patch kept 82% of the bytes in its worst sector and phase, and calls gained 53 ms. With `--no-timestamps` (seed 2) the bytes were the same as with them, and a call beside the upload gained 69 ms.
+- **The two dry targets exclude each other on most seeds.** Downloads had 0.26 to 0.6 times the other traffic's bytes, and the link is full under both shapers. Under 0.4, a tenth more video costs more than a quarter of the downloads. One weight also cannot suit both kinds of TCP: it gives Cubic too much video, and BBR too little.
+- **Video in a fade** has 1.2 to 2.4 times the fixed tree's, and always more than the told tree's. The runs that miss are those where the fixed tree does well, so that the told tree has only 1.1 to 1.5 times. Downloads are already down to a quarter there.
+- **No fair shaper gives each sector 90% of the fixed tree's bytes under a faded tower.** There the fixed tree lets the sector with more connections take the other's share. With a tower's sectors together, the worst run has 0.88, and five miss.
+- **A call's delay is mostly missed as an upload begins.** The gate is told no upward rate, so TCP's slow start fills the radio's queue for about a second before the first cut. That is over 5% of 15 s. The probing that follows stays near 60 ms at its peaks. Three runs had their worst moment in the fade or on the longer route.
+- **A longer turn for a household that has lately used little** took a page from 0.7 s to 0.4 s. It came together with a margin under the interface's pace of 0.3% in place of 1%, and the two were not measured apart.
+- Earlier runs on two other seeds chose `download_weight = 0.05`. At 0.08, video was 1.00 and 0.98, and downloads 0.97 and 1.05.
+- With `--rough` radios (seed 3, weight 0.036) an early version kept 82% of the bytes in its worst sector and phase, and calls gained 53 ms. With `--no-timestamps` (seed 2) the bytes were the same as with them, and a call beside the upload gained 69 ms. Neither was run again.
 
 ### What prices add over fixed weights
 
@@ -70,15 +73,17 @@ In that lab an upload leaves its sector 19.6 Mbps, an upload plan of 2 Mbps pass
 
 ### Shared air
 
+These runs are from before prices travelled between relays, and show why they must. [The manual](../docs/packets.md) has later figures.
+
 `make packets ARGS="valley --only airfare --seed 107"`, once each, with a weight of 0.036. The other rows are from `docs/packets.md`, and I did not run them again.
 
 | evening | sharing | VMAF | worst player | call p99, ms | downloads, Mbps |
 | --- | --- | --- | --- | --- | --- |
-| `valley` | the patch | 78.9 | 60.2 | 689 | 22.7 |
-| | today's gate | 85.4 | 78.6 | 48 | 11.2 |
+| `valley` | the new gate | 78.9 | 60.2 | 689 | 22.7 |
+| | the old gate | 85.4 | 78.6 | 48 | 11.2 |
 | | autorate | 84.4 | 72.4 | 45 | 21.0 |
-| `ford` | the patch | 78.3 | 54.8 | 330 | 23.4 |
-| | today's gate | 83.3 | 77.8 | 14 | 5.0 |
+| `ford` | the new gate | 78.3 | 54.8 | 330 | 23.4 |
+| | the old gate | 83.3 | 77.8 | 14 | 5.0 |
 | | autorate | 84.2 | 76.1 | 15 | 15.2 |
 
 A gate sees a whole village as one link, and counts a queue only if every household is behind it. So it learns neither the deeper hops nor their airtime.
@@ -94,26 +99,29 @@ A gate sees a whole village as one link, and counts a queue only if every househ
 5. **Two gates filled one queue for good,** because each took a full queue's flat delay for a longer route. A flat delay now ends a trial only if the limit really held the senders back.
 6. **The first benchmark had one download for five players.** Bytes are conserved, so 1.1 times the video then costs over a third of the downloads. I changed it to one or two downloads in each sector before any seed below was drawn. The two dry targets still exclude each other on most seeds: they need the downloads to have at least 0.4 times the video's bytes, and leave a narrow window even then.
 
-## The wrong answers of the data path
+## How the gate's queue and the relay's fit together
 
-| item | today | with the patch |
-| --- | --- | --- |
-| W29, nothing holds after a flush of the firewall | open | Ended for households, and tested. Streams still have their classes from nftables. |
-| W37, a weight under 1 with offloaded packets | open | Ended at a gate, and tested with a weight of 0.5. |
-| W38, flow offloading | Now reported on bridges and VLANs too. It is not shaped. | On Linux 6.1 with a real flowtable, a plan of 2 Mbps holds on a plain interface. On a bridge it does not, and the relay says so. |
-| W42 and W43, the firewall's marks and classes | open | Ended for households at a gate, and tested. The old rules remain at relays with no gate, and for streams. |
-| W32, W33, W40 and W41, airtime that is not measured | open | Unchanged. They lie in the relays' fences and estimator, which the patch does not touch. |
+A packet passes through the gate's queue, then the relay's, and then any of the operator's. The gate stays 0.3% under the pace that its relay reports, so the second queue stays empty.
+
+| option | why it was or was not chosen |
+| --- | --- |
+| The households' HTB as a leaf of the relay's queue | Streams would no longer be charged to each link of the tree in the kernel, and a rebuild by either program would destroy the other's classes. |
+| Only one IFB device for each packet, where the interface has CAKE | Streams and households would meet only in CAKE, and households would give way half a second late. |
+| A veth pair in place of an IFB device | It clears the packet's priority, which names its class. |
+| **An entrance device before the relay's detour** | Linux skips one tc action after an IFB device. The entrance uses that up, so a packet can pass through two. It also stands in for `clsact` beside SQM's `ingress` queue. |
+
+Only the last was built. Its tests use a TBF in place of CAKE, which the tests' kernel lacks.
+
+- **A dead relay frees households,** plans too, as was promised before. The gate renews its lease only while its relay answers.
+- **A relay with a file and no `[gate]` table runs the gate in its own process.** That let the second implementation of plans go, with W37 (a weight under 1) and W42 (a ceiling for each prefix). The price is that a roof no longer holds its own household's uploads, and that a gateway's own LAN must be named as an interface.
+- **A mark on an upload counts only toward a granted stream's destination.** At first any mark counted wherever the relay had a neighbour, so a household could escape its plan. The gate hears of a stream up to a second late, so a household's marks are also believed for 2 s in every 32.
+- **UDP that fills a share is a tunnel.** Counting all UDP but QUIC as calls gave a voice call 240 ms beside its household's VPN. Its large packets now move to the bulk class, if that is free.
+- **Forged sources are not checked.** Newcomers are taken in at 400 a second at most, and replace idle households. With all numbers in use, the gate's tables take 132 MB.
+- **Classes for every listed household at the start were a mistake.** The kernel takes up to 4 ms for a class among 24,000, under its network lock. With 3,000 households, a gate shaped nobody for 45 s. Lists of over 300 now wait for traffic. A test that added 16,384 households stalled the whole machine, and was replaced by one with no kernel.
+- **`ends_early` stays,** although the gate no longer uses it, since the API documents it.
 
 ## What remains
 
-1. **Carry prices between relays.** `Curves.next_price` is tested with 250 households, three entries and seven hops of 150 ms: it settles with no swing, but takes 12 to 18 s after a fade of 60%. Nothing sends it yet. Each relay must measure its links' airtime, a group's steward must add that up, and the path's price and costs must reach the gate. Where a group is not the gate's own, a share must become a ceiling. Until then, weights do not hold at a later relay.
-2. **Give the gate each first hop's figure** from the capacity file or the driver. It reads only `mbps`. Where the relay paces lower, the queue forms in the relay's lanes, and a call waits 0.3 s there.
-3. **Mark calls for the voice queue,** as today's gate does, and let relays with no stream choose RTS/CTS. I expect that these explain the calls on 802.11, but did not show it.
-4. **Work before CAKE.** Linux sends a packet through only one IFB device on its way out, and the relay's detour takes it first. The gate refuses such an interface, and says why. It does not notice an `ingress` queue that stands in the place of `clsact`. Moving the households' HTB into the relay, as a leaf of its own queue, would solve this and the second item.
-5. **Decide what a dead relay frees.** A live gate now goes on holding plans, although `docs/promises.md` frees households whatever their plans.
-6. **Port the tests.** In `tests/gate`, 197 pass and 24 fail. Most of those wait for a gate's stream or its nftables table. Three show items 1, 2 and 5, and one that runs no gate I did not trace. I did not run `test_shared_air.py`, the twelve faults in a deep fade, `tests/outside`, `tests/map` or `make deb-test`. The patch deletes the tests of the gate's streams, caps and stops, which needs a review. `make soak` left no household worse off on seeds 1 and 2, in 9 minutes each, but still has no calls or silences.
-7. **Check the sources of uploads.** Forged addresses in a pool can use up the 16,384 households' numbers, after which newcomers are not shaped.
-8. **Delete the rest:** `HOUSEHOLDS` classes, `rivals`, `allocation/households.py`, `ends_early`, the `Reason`s with their metric, alert and panel, and `uploads_to`. `plans` and `ceilings` can go once a relay with plans always runs the gate's code.
-9. **Finish the docs.** `docs/gate.md` is rewritten, and no other page is. The upgrade steps are these. A cap on a household's stream becomes a `ceiling` in the file. A stop has no counterpart, since it only gave the household a plain share. `heavy_kbps`, `quiet_s` and `uploads_to` are ignored. The gate needs `CAP_BPF` and `CAP_NET_RAW`.
-
-For a tree of towers: `Hop` lists of any length already nest, up to HTB's six levels of links. With 3,000 households, 300 sectors and 50 towers, the core takes 11% of a processor, without the system calls for 1,100 probes and 120 changes of class a second. A report must fit the API's 16 kB, which is about 170 links. `Group.cost` reaches the prices, but HTB counts bytes, so it also needs ceilings. Several HTB roots need one more field in a household's record, and one filter for each root.
+1. Add classes faster, or need fewer. Thousands of households that begin at once wait for a minute or more.
+2. Cut an unstated upward link sooner at an upload's start.
+3. Give a relay with no file its households' lanes by tc too. There the operator's firewall can still put them in one queue.

@@ -51,7 +51,6 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 `crowds-and-margins.patch` applies to `a5013a5`, and has that entry's later variants. It reads them from a dictionary `K`, in a module `knobs` that you write.
 `lazy-steps-and-fewer-rises.patch` applies to `c2d6b53`, and has three independent changes, one in each file; see [what-a-relay-spends.md](../what-a-relay-spends.md).
 `restart-bbr.patch` applies to `ba76896`; see [gstreamer-and-the-last-freezes.md](../gstreamer-and-the-last-freezes.md).
-`households-pay-prices.patch` applies to `8699c17a`; see [households-pay-prices.md](../households-pay-prices.md).
 `deals-and-names/` has three patches that apply to `e7089d44` and a script; see [mends-of-the-deals.md](../mends-of-the-deals.md).
 
 | folder | what it has | entry |

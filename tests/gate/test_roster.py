@@ -45,7 +45,7 @@ class Village:
 
 
 def test_forged_addresses_replace_only_idle_households_and_shut_no_newcomer_out(monkeypatch):
-    monkeypatch.setattr(roster_module, "HOUSEHOLDS", range(50))
+    monkeypatch.setattr(roster_module, "MOST_KNOWN", 50)
     (village := Village()).see("10.64.0.1")
     village.tree.busy.add(village.tree.households["10.64.0.1/32",])
     for block in range(1, 100):

@@ -13,7 +13,6 @@ from typing import NamedTuple, Protocol
 
 from airfare.gate.classifier import STRANGER
 from airfare.gate.nodes import Hop, Household
-from airfare.gate.numbers import HOUSEHOLDS
 from airfare.gate.settings import OTHERS, GateSettings
 from airfare.gate.tree import Tree
 from airfare.gate.ways import address_in
@@ -23,6 +22,7 @@ from airfare.radio.linux.kernel import Address
 ROUTED_AT_ONCE, NEW_AT_ONCE = 128, 100  # households whose routes are looked up in one step, and added in one tick
 STRANGERS_AT_ONCE = 10  # in one tick, since the kernel needs its network lock for a millisecond to add each
 MOST_READY = 300  # In a longer list, households wait for their traffic too, or the busy would wait behind the idle.
+MOST_KNOWN = 15_000  # The other numbers are for households that have gone, until their classes have drained.
 FORGET_S = 600.0  # after which an idle household that is not listed loses its classes
 
 Key = tuple[str, ...]
@@ -99,7 +99,7 @@ class Roster:
         """A flood of forged addresses is taken in slowly, and takes only the places of idle households."""
         newcomers = (each for each in map(self._household_at, strangers) if each and each.prefixes not in self._known)
         for household in islice(newcomers, STRANGERS_AT_ONCE):
-            if len(self._known) < len(HOUSEHOLDS) or self._forget_an_idle_one():
+            if len(self._known) < MOST_KNOWN or self._forget_an_idle_one():
                 self._know(now, household)
         for _ in range(min(len(self._unplaced), NEW_AT_ONCE)):
             self._place(self._unplaced.popleft())
