@@ -30,9 +30,10 @@ class Deadlines:
         if owner and not is_exposed(flow, owner):
             return self.own - flow.delay_s if is_starved else math.inf
         is_left_to_sender = self.senders_know and flow.sender and flow.opened.channel == flow.channel
-        if is_left_to_sender or (is_starved and owner and owner.zone.is_ours):
+        if is_left_to_sender:
             return self.own - flow.delay_s
-        return min(self.own, self.rivals - is_starved * STARVED_NOTICE_S) - flow.delay_s
+        has_waited = is_starved and self.notice == math.inf  # Otherwise it is probably the guard's own.
+        return min(self.own, self.rivals - has_waited * STARVED_NOTICE_S) - flow.delay_s
 
 
 def is_exposed(flow: Flow, membership: Membership) -> bool:

@@ -15,7 +15,7 @@ from airfare.protocol.flows.messages import milliseconds
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.message import Topic
 from airfare.protocol.transport.peer import Peer
-from airfare.protocol.zones.constants import NOTICE_LAPSE_S
+from airfare.protocol.zones.constants import NOTICE_LAPSE_S, NOTICE_STEP_S
 from airfare.protocol.zones.guard import Guard
 from airfare.protocol.zones.messages import NOTICE, Notice, Reach
 
@@ -62,7 +62,9 @@ class Notices:
         for peer, reach in [each for each in self._told if each not in given]:
             peer.lane(Topic.ZONES).feed.drop((NOTICE, 0, self._first_slot + reach), Urgency.URGENT)
         for (peer, reach), due in given.items():
-            if due != self._told.get((peer, reach)) and not peer.is_tail:
+            if (told := self._told.get((peer, reach), math.inf)) <= due + NOTICE_STEP_S:
+                given[peer, reach] = told
+            elif not peer.is_tail:
                 notice = Notice(
                     self._first_slot + reach, self._channel, reach, milliseconds(max(due - self._clock.now, 0))
                 )
