@@ -27,10 +27,12 @@ def ask_urgency(old: Ask | None, new: Ask, flow: Flow) -> Urgency:
     was, now = old.wish, new.wish
     if was.standing < Standing.ADMITTED <= now.standing and flow.further and flow.further.obstacle is Obstacle.REFUSED:
         return Urgency.URGENT  # That refusal came too late, and a preemption waits for this news.
+    is_admitted = was.standing < Standing.ADMITTED <= now.standing
     if flow.contact_is_further:
+        if is_admitted:
+            return Urgency.PROMPT  # Refusals of other starts wait for this.
         if now.standing is Standing.APPLYING and old.promise and (not new.promise or new.version != old.version):
             return Urgency.PROMPT  # It gives its reservation back, for which other starts wait.
         is_only_a_price = (new.version, new.promise, now, new.allowed) == (old.version, old.promise, was, old.allowed)
         return Urgency.LAZY if is_only_a_price and new.tolls == old.tolls else Urgency.SOON
-    is_admitted = was.standing < Standing.ADMITTED <= now.standing
     return Urgency.SOON if is_admitted or new.promise < old.promise or now.sending != was.sending else Urgency.LAZY
