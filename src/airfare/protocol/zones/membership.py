@@ -208,8 +208,7 @@ class Membership:
                 Alarm(self._clock, partial(self._transit.stop_awaiting_visited_zones, flow)).within(c.FLEETING_S)
             if lead and self._remote and _decides_a_start(old, lead):
                 self._remote.goes_far = True
-                self.mailbox.put(lead, Urgency.URGENT)
-            elif lead:
+            if lead:
                 self.mailbox.put(lead, _lead_urgency(old, lead))
             else:
                 self.mailbox.drop((LEAD, 0, claimed.claim.slot), Urgency.PROMPT)

@@ -37,6 +37,7 @@ class Post:
             peer = self._return_routes.get(letter.session)
         is_urgent = letter.urgency >= Urgency.URGENT and letter.contents != NO_CONTENTS
         if peer and letter.hops_left:
+            is_urgent |= _must_cross(letter, peer)
             lane = _hand_over(letter, peer)
             if is_urgent:
                 overdue = Alarm(self._clock, partial(self._flood_if_lost, letter, peer, lane.feed.head))
@@ -49,7 +50,7 @@ class Post:
         for _, letter in changes:
             if not isinstance(letter, Letter) or (letter.is_flooded and not self._is_new_flood(letter)):
                 continue
-            if letter.urgency >= Urgency.URGENT:  # The loss of our acknowledgement would set off a flood.
+            if letter.urgency >= Urgency.URGENT or _must_cross(letter, peer):  # A lost receipt would set off a flood.
                 peer.post([], Urgency.PROMPT)
             if letter.zone:
                 self._return_routes.pop(letter.session, None)
@@ -89,6 +90,11 @@ class Post:
             others.sort(key=lambda peer: (peer.channels == (except_to and except_to.channels), peer.link is None))
             for peer in others[: c.FLOOD_FAN_OUT]:
                 _hand_over(replace(letter, urgency=Urgency.PROMPT), peer)
+
+
+def _must_cross(letter: Letter, peer: Peer) -> bool:
+    """Where relays only hear each other, they can lose touch while all their streams run on."""
+    return letter.goes_far and peer.link is None
 
 
 def _hand_over(letter: Letter, peer: Peer) -> Lane:
