@@ -31,8 +31,9 @@ def ask_urgency(old: Ask | None, new: Ask, flow: Flow) -> Urgency:
     if flow.contact_is_further:
         if is_admitted:
             return Urgency.PROMPT  # Refusals of other starts wait for this.
-        if now.standing is Standing.APPLYING and old.promise and (not new.promise or new.version != old.version):
-            return Urgency.PROMPT  # It gives its reservation back, for which other starts wait.
+        is_idle = now.standing is Standing.APPLYING or not now.layers
+        if is_idle and old.promise and (not new.promise or new.version != old.version):
+            return Urgency.PROMPT  # It gives its reservation back, for which other streams wait.
         is_only_a_price = (new.version, new.promise, now, new.allowed) == (old.version, old.promise, was, old.allowed)
         return Urgency.LAZY if is_only_a_price and new.tolls == old.tolls else Urgency.SOON
     return Urgency.SOON if is_admitted or new.promise < old.promise or now.sending != was.sending else Urgency.LAZY

@@ -314,7 +314,7 @@ def _lead_urgency(old: Lead | None, new: Lead) -> Urgency:
             return Urgency.PROMPT
     if old is None or (new.tenure, new.obstacle) != (old.tenure, old.obstacle):
         return Urgency.PROMPT
-    if old.standing < Standing.ADMITTED <= new.standing:
-        return Urgency.PROMPT
+    if old.standing < Standing.ADMITTED <= new.standing or (old.promise and not new.promise):
+        return Urgency.PROMPT  # Other streams wait for its fate, or for its airtime.
     is_news = new.promise < old.promise or (new.want, new.allowed, new.explain) != (old.want, old.allowed, old.explain)
     return Urgency.SOON if is_news or new.tolls != old.tolls else Urgency.LAZY
