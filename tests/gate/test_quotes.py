@@ -126,3 +126,10 @@ def test_relays_fall_silent_once_no_gate_asks():
     row.homes.clear()
     row.run(400 * TICK_S)
     assert not any(each.is_awake for each in row.exchanges)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the price must fall tenfold as films become downloads")
+def test_the_air_stays_in_use_while_new_downloads_come_down_to_their_ceilings():
+    row = Row(3, LINK_KBPS, [Home(n, 0, 2, is_download=True) for n in range(4)], hop_s=0.05)
+    row.run(8)
+    assert fmean(loads(row.run(12))) > 0.85 * FITS
