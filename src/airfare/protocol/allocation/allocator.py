@@ -361,6 +361,8 @@ class Allocator:
 
     def _cut(self, now: float, path: Path) -> None:
         """Sends a path's ruling if that takes layers from its sender."""
+        if not (path.kept or path.obstacle):
+            return
         if (path.goal < path.kept and path.ceiling) or path.obstacle is Obstacle.PREEMPTED:
             path.limit = path.goal
             if path.kept:
@@ -406,9 +408,10 @@ class Allocator:
 
     def _reserve(self, path: Path, held: dict[Group, float], pressed: set[Group]) -> int:
         """Returns the layers to reserve: its target, or else what it has or its base layer. Adds them to `held`."""
-        least = min(max(path.kept, 1), path.goal)
+        goal = path.goal
+        least = min(max(path.kept, 1), goal)
         is_free = pressed.isdisjoint(path.route.shares) and self._queued_for.isdisjoint(path.route.shares)
-        most = path.goal if is_free else least
+        most = goal if is_free else least
         clearance = self._clearance(path, commit.clearance_for(path, path.target))
         for layers in (most, least) if most > least else (least,):
             may_reserve = layers > path.facts.reserved and commit.may_reserve(path, layers, clearance, held)

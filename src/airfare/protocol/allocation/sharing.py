@@ -63,7 +63,8 @@ class Sharing:
             return
         if not before:
             self._inherit(path, now)
-        path.allow_for_rent()
+        if facts.rent:
+            path.allow_for_rent()
         most = min(facts.want, path.radio_limit, path.curve.top)
         if not facts.standing and now > path.born_at - (facts.terms.waited_s or 0) + c.SETTLED_S:
             most = 1  # The others may be owed the optimum by now, so they make no more room until it is admitted.
@@ -166,7 +167,8 @@ class Sharing:
         if path.target < path.ceiling or now < path.declined_at + c.DECLINED_S:
             return path.target
         worthwhile = path.curve.demand(path.route.price + path.facts.rent / 2000, path.curve.top)
-        if self._is_still and all(group.calm_since < path.declined_at for group in path.route.shares):
+        has_declined = self._is_still and path.declined_at > -math.inf
+        if has_declined and all(group.calm_since < path.declined_at for group in path.route.shares):
             worthwhile = min(worthwhile, _free_layers(path, path.curve.kbps[path.target]))  # or it would decline again
         return min(max(path.target, worthwhile), path.radio_limit)
 
