@@ -57,6 +57,10 @@ No run meets every target. "Never" means that a call beside its own household's 
 - Earlier runs on two other seeds chose `download_weight = 0.05`. At 0.08, video was 1.00 and 0.98, and downloads 0.97 and 1.05.
 - With `--rough` radios (seed 3, weight 0.036) an early version kept 82% of the bytes in its worst sector and phase, and calls gained 53 ms. With `--no-timestamps` (seed 2) the bytes were the same as with them, and a call beside the upload gained 69 ms. Neither was run again.
 
+### The soak
+
+`make soak` now has calls and silences of a second. Its first run failed on two seeds of three: the relays' prices held downloads at 100 kbps on wires that were partly idle. With a floor of a quarter of an equal share, and no price on a wire under 60% load, one run of the same three seeds left no household worse off.
+
 ### What prices add over fixed weights
 
 This is a second lab, of four equal sectors behind NAT, each with five players, one download and one call. Each row is one run, in Mbps.
