@@ -45,6 +45,7 @@ from airfare.model.stream import BUSY, Reply, Result, Stream, is_own_number
 from airfare.model.tree import StatedLink
 
 CLOSING_S = 0.1  # for a WebSocket's closing handshake, which a silent home never finishes
+IDLE_S = 2  # Idle connections are used in rotation, so all those of a backlog would stay, at 14 kB of the relay's each.
 REPLY_STATUSES = (200, 404, 409, 410, 422, 428)
 PASSING_STATUSES = (408, 425, 429)  # with which a proxy asks for another attempt
 MAX_BUSY_RETRIES = 128  # starts that are repeated at once after `busy`. Thousands would take all of a small board
@@ -72,7 +73,7 @@ class Client:
         self._patience_s = math.inf if patience_s is None else patience_s
         self._busy_s = max(busy_s, self._patience_s)
         self._http = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, socket_factory=_abrupt_socket),
+            connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=IDLE_S, socket_factory=_abrupt_socket),
             headers={"Authorization": f"Bearer {token.strip()}"} if token else None,
             timeout=aiohttp.ClientTimeout(),
             cookie_jar=aiohttp.DummyCookieJar(),
