@@ -59,7 +59,7 @@ def shut_out(
     if not ranked:
         return {}
     left_out = _go_down(now, ranked, crowded, preempted, sinking)
-    if all(path in preempted or _has_yet_to_resume(path) for path in left_out):
+    if all(path in preempted for path in left_out):
         return left_out
     delay_s = max([path.facts.delay_s if path.facts.takes_rulings else STALL_S for path in ranked])
     all_heard_at = min([now, *[heard_at(link.facts) for group in crowded for link in group.links if link.sums.kept]])
@@ -128,12 +128,6 @@ def _takes_part(path: Path) -> bool:
     if not path.asks:
         return facts.sending > 0 and facts.standing not in (Standing.UNCERTAIN, Standing.ORPHANED)
     return facts.standing >= Standing.ADMITTED or facts.held > 0
-
-
-def _has_yet_to_resume(path: Path) -> bool:
-    """A preempted stream that has its airtime back, but does not send yet, loses no picture if that goes again."""
-    is_admitted = path.facts.standing >= Standing.ADMITTED
-    return is_admitted and path.preemptions > 0 and not any(each.facts.sending for each in path.stream.paths)
 
 
 def _is_pending(path: Path, resumed_by: float) -> bool:
