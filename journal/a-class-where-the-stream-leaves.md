@@ -34,3 +34,31 @@ These are single runs of the enforcer alone, with 3,000 streams on eight interfa
 ## Three flags became one signal
 
 The enforcer has three tasks that write to the kernel, and had a flag for each, which 25 places had to choose among. Each task already works out what differs from what it last wrote. So any change now wakes all three, and the fixed parts of their rules are cached.
+
+## The whole evening
+
+These are single runs of `python -m benchmarks.evening --linux`, on four cores of a busy machine, where it asks for five. During each recovery the other 16 relays waited for a core two to five times as long as they ran.
+Each cell has the slowest stalled stream's wait in seconds, and the gateway's peak in MB. The first run also met stalls of the network lock that my own measurements caused.
+
+| fault | a class everywhere | now |
+| --- | --- | --- |
+| none | 264 | 201 |
+| crash | 24.8, 234 | **10.5**, 215 |
+| gateway off | 20.5, 237 | **11.1**, 219 |
+| gateway cut off | 13.9, 278 | 9.0, 247 |
+| lost disk | 23.3, 257 | **20.4**, 236 |
+| slow disk | no stall, 280 | no stall, **265** |
+| hub off | not run | 4.5, **270** |
+| roof off | not run | 5.2, **279** |
+| four hubs off | not run | **11.6**, **279** |
+| rolling restart | not run | 8.8, **276** |
+| power cut | not run | 4.8, **290** |
+
+No answer was wrong. Starts also took up to 20 s after the four hubs, and 12 s in the rolling restart. The second column has three more changes:
+
+- No collection of garbage hurries in a relay's first 30 s. One had taken 0.7 to 1.4 s of each recovery's profile, and had nothing to free.
+- Four caches of parsed addresses had filled with ended streams, and took 17 MB. They now take about 6.
+- After a lost disk, the ledger had dated every remembered stop again, and sent them all to each replica. That is mended, but the time did not fall in this run. Reading 27,000 rows still filled the gateway's core for 7 s, and taking them in for 5 s more, before the first stream resumed.
+
+Memory passes 250 MB only after the lost disk, for two reasons. The new disk keeps every old stop for another ten minutes, so the gateway remembers up to twice as many.
+And the 1,600 connections of the backlog never closed, since aiohttp uses idle ones in rotation. The library now closes a connection that is idle for 2 s, which that run did not have.
