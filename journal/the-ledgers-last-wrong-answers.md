@@ -2,6 +2,8 @@
 
 [A review](which-wrong-answers-no-design-avoids.md) left six lines about saved changes marked Wrong, and three more that touch them. Each fix here has a test that fails without it.
 
+Together they cost a simulated evening nothing. In one run each, `picture` was 0.9728 before and 0.9730 after, and half of the starts took 3.04 s in both. Of 500 fresh chaos runs from seed 97300000, none was wrong and one was late.
+
 ## A saved start is admitted (W24)
 
 A stream's rank went to the disks along with its `ok`, so a power cut could lose it. The home also took back a saved start whose sender proved that it had had no answer. Another start could have been refused for its sake by then, which was a second wrong answer.
