@@ -83,13 +83,16 @@ def test_a_new_steward_waits_for_its_roll_call_before_it_preempts_unless_another
     assert sum(path.sending for path in paths) == running
 
 
-def test_of_two_starts_that_fit_only_one_at_a_time_one_is_preempted_in_time_although_no_news_of_them_comes():
+@pytest.mark.parametrize("may_send", [1, 0])
+def test_of_two_overdue_starts_that_fit_one_at_a_time_one_is_preempted_only_if_both_may_send(may_send):
     bench = Bench()
     bench._obey = lambda path: None
     bench.link("ab", 2000)
     paths = [bench.start("ab", FLAT) for _ in range(2)]
     bench.run(0.5)
     assert [path.held for path in paths] == [1, 1]
+    for path in paths:
+        bench.change(path, sending=may_send)
     bench.link("ab", 800)
     bench.run(1.8)
-    assert [bench.rulings[path].obstacle is Obstacle.PREEMPTED for path in paths] == [False, True]
+    assert [bench.rulings[path].obstacle is Obstacle.PREEMPTED for path in paths] == [False, bool(may_send)]

@@ -45,8 +45,8 @@ def shut_out(
     """Returns the paths whose base layers do not fit, each with a group that has no room for it.
 
     A start can be shut out once it holds airtime, since its home may have admitted it. But it may yet be refused, so it
-    counts against no stream and no other start. If news of its fate is `overdue`, it ranks last and counts
-    against other such starts, which ends any overload that they are causing.
+    counts against no stream and no other start. If news of its fate is `overdue`, it ranks last, and if its
+    home may let it send, it counts against other such starts. That ends any overload that they are causing.
 
     Nor, at first, does a stream that resumes count against one that runs: the stop that has made room for it in another
     zone may be about to make room here too. So may a crash, and that takes longer to show.
@@ -66,7 +66,7 @@ def shut_out(
     resumed_by = min(now - DISPLACE_S - delay_s, max(all_heard_at, now - CRASH_SHOWS_S))
     pending = {path for path in ranked if _is_pending(path, resumed_by)}
     starts = {path for path in pending if path.facts.standing is Standing.APPLYING}
-    uncounted = {path for path in starts if path.stream not in overdue}
+    uncounted = {path for path in starts if not (path.stream in overdue and path.facts.sending)}
     waiting: dict[Path, Group] = {}
     if starts:
         waiting = {path: group for path, group in left_out.items() if path in preempted}
