@@ -65,7 +65,7 @@ But in the lab a partition ends the interference too, so the start fits, and the
 
 # The changes since `304b185f`
 
-This part is model-reviewed too, by a model that wrote none of these changes. It read the whole difference, and the later changes to tests that are new since then. The last commit reviewed is `893b2197`.
+This part is model-reviewed too, by a model that wrote none of these changes. It read the whole difference, and the later changes to tests that are new since then. The last commit reviewed is `e076ea99`.
 It ran the old versions of twelve simulated test files on the new code, where 58 of 428 cases failed. Four of those were expected failures that now pass, one was an unchanged test (a flood of starts), and the rest are in the rows below. It also ran three old tests of the gate on real packets.
 
 No fault test that passed has been marked as an expected failure. The four new expected failures of the protocol also fail at `304b185f`.
@@ -77,12 +77,12 @@ Some changes were landed although unchanged fault tests then failed, such as the
 | --- | --- | --- | --- |
 | 1. The time to report a crash: `test_breaks.py`, two tests of `test_slow_relays.py`, and `stall_bound` with its two planted lies | Limits of 1.23 to 1.5 s became 1.75 to 1.93 s. The old limit now holds for the fall to the base layer. | **Seven cases fail,** at 1.48 to 1.74 s. A crash is really reported up to 0.7 s later. | Left. It is [a stated trade](riding-out-short-silences.md) for no stall in a short pause, and the promised 3 s are checked as before. |
 | 2. A start whose `ok` was lost in a crash: `test_recovery.py`, `test_forgotten_seats.py`, the runs of `outside/` that interrupt a start, and a new excuse in `air._contends` | It may now preempt a lower rank, even if its sender has gone. Tests that forbade that were deleted, or give it a lower rank. The promise that a start evicts nobody has an exception. | **About 35 cases fail.** A running stream is preempted for a start that nobody may want. | Left. [No design can tell that history](the-ledgers-last-wrong-answers.md) from one with a confirmed start, which used to lose its rank. The new rule is checked exactly. |
-| 3. A neighbour that is new to the home: `ledger/test_waits.py`, and an excuse in `verify/ledger/world.py` | After a power cut, a home may wait beside such a neighbour alone. | **It fails.** The start waits until an old neighbour is back. | Left, since the wait replaces a lost stream. |
+| 3. A neighbour that is new to the home: `ledger/test_waits.py`, and an excuse in `verify/ledger/world.py` | After a power cut, a home may wait beside such a neighbour alone. | **It fails.** The start waits until an old neighbour is back. | Left, since the wait replaces a lost stream. The excuse also covered any replaced disk of the home, and now needs a second bad disk. |
 | 4. A cap and a revision that conflict: `Judge.yields` | An earlier one may give way to a later one. With more bad disks than the bounds allow, that can be a confirmed cap. The promise of durability has that exception now. | In 2,600 stories the excuse was used 8 times. Twice it was for a confirmed cap, both beyond the bounds. | Left. Both cannot be in force, and the stream used to stall. |
-| 5. 3,000 households that are each held to a ceiling, in `gate/test_plans.py` | It has 500 now. Its author did not declare that. | Not run, since it holds the whole machine's network lock. **It hides a regression:** in another trial, 3,000 households were unshaped for over 45 s after the gate's start. | Its author has been asked to fix that and restore the test. |
-| 6. The gate's memory under forged addresses | Three tests on real packets became one with no kernel and 50 numbers. Nothing checks the service's limit of 200 MB. | Not run, for the same reason. | Open. |
+| 5. 3,000 households that are each held to a ceiling, in `gate/test_plans.py` | It has 500 now. Its author did not declare that. | Not run, since it holds the whole machine's network lock. **It hides a regression:** in another trial, 3,000 households were unshaped for over 45 s after the gate's start. | Partly mended. Idle households no longer delay busy ones, which a test with no kernel checks. That 3,000 busy ones can wait for over a minute is a known issue, with no test. |
+| 6. The gate's memory under forged addresses | Three tests on real packets became one with no kernel and 50 numbers. Nothing checks the service's limit of 200 MB. | Not run, for the same reason. | Left. Its author measured 132 MB with all numbers in use. |
 | 7. Where a ceiling holds: `gate/test_plans.py` and `test_ceilings.py` | Two tests moved the file from the household's roof to the gateway. The gateway's own LAN must now be named. The promise is narrower. | **Both fail.** An upload with a ceiling of 4 Mbps runs at 19.7, with no warning. | Left, with its upgrade step. The promise and the manual still covered a roof, and were corrected. |
-| 8. Telling a download from a film, with `test_household.py` and `test_table.py` | They went with the gate's streams, but the feature stayed and had almost no test. An open bug lost its test and its known issue, and was not fixed. | **Two of six rhythms fail.** A film is known one request later, and a download that pauses every 12 s counts as a film. | Restored. Those two and the open bug are expected failures, with a known issue. |
+| 8. Telling a download from a film, with `test_household.py` and `test_table.py` | They went with the gate's streams, but the feature stayed and had almost no test. An open bug lost its test and its known issue, and was not fixed. | **Two of six rhythms fail.** A film was known one request later, and a download that pauses every 12 s counts as a film. | Restored, and the first was then fixed. The second and the open bug are expected failures, with a known issue. |
 | 9. Other features that outlived the gate's streams | A lone download's speed, pools with both versions of IP, and the stopping of an older gate's streams had no test left. | All pass. | Restored. |
 | 10. Two boxes of one name, in `test_same_name.py` | Every case was changed to boxes that neighbours cannot tell apart. | Four fail, since the second box no longer takes over and confirms nothing. The rest pass. | Mended. All others run with both kinds of box. |
 | 11. A slow route, in `test_long_routes.py` | Three hops must take 530 ms each, and not 370, before the stream falls to its base layer. | It fails, but no fade overloaded such a route for 2 s in 36 runs. | Mended. The test of a fade has three such routes. |
@@ -90,7 +90,7 @@ Some changes were landed although unchanged fault tests then failed, such as the
 | 13. A dead replica, in `chaos/quorums.py` | The judge allows one more wait: one of two replicas dies just as the other is back. | The relay waits in the same way at `304b185f`. | Left. The judge had counted a link as up an instant too soon. |
 | 14. An evening's downloads, in `make packets` | Each needed 90% of its grant. It now needs 0.25 Mbps, and nothing on an overcrowded evening. | It cannot run, since households have no grants. | Left. The floor catches only starvation. |
 | 15. An upload through a gateway with no `mesh_prefixes`, in `test_cut_off.py` | It ran, and is now refused. The other tests of uplinks give that setting. | The new test demands the refusal. | Left. A clear refusal replaces a wrong `active`. |
-| 16. Two tests that are new since `304b185f` | `test_two_gates.py` settles for 27 s, and not 15, since downloads yield more slowly. A test of 30 fades in `test_tree.py` got a harder tree, but 2.5 s for 2 and a longer delay. | The first was not run. The second passes. | The first is left. The second is restored beside its successor. |
+| 16. Two tests that are new since `304b185f` | `test_two_gates.py` settles for 27 s, and not 15, since downloads yield more slowly. A test of 30 fades in `test_tree.py` got a harder tree, but 2.5 s for 2 and a longer delay. | The first was not run. **The longer wait skips a spell in which the air idles.** The second passes. | Its author has added an expected failure for that spell. The second is restored beside its successor. |
 
 ## As strict since then
 
@@ -98,6 +98,7 @@ Some changes were landed although unchanged fault tests then failed, such as the
 | --- | --- |
 | `releases/test_wire_format.py` and `golden/4.0.0` | No released format changed. The wire of `304b185f` was never out, and fails two tests, so a mesh cannot mix that commit with this one. Its store is still tested. |
 | `gate/test_fail_open.py`, `test_evening.py`, `test_shares.py`, `test_firewall.py`, `test_complaints.py`, and `outside/gateway.py` | They wait for a class in place of a stream. Their speeds, times and losses are the same. The tests of base packets and shared air are unchanged. |
+| A flush of the firewall, in `gate/test_gate.py` | It stopped the relay, which frees all households by design. It now breaks the relay's `nft`, and checks that the rules stay away. |
 | Weights in `gate/test_plans.py`, the bound in `test_ceilings.py`, and `test_tiers.py` | The limits are tighter. |
 | `soak/` | It also judges calls. A fault of a village's gate now hits the gateway's, and silences are added, so a seed's story is harder but not the same. |
 | `households-at-an-origin` | It failed at `304b185f`, for a wait that the manual describes. It now allows that wait. |
