@@ -213,6 +213,9 @@ async def rules_in_the_kernel(stage: Stage) -> None:
             "noqueue 0:",
             "tc qdisc add dev to-b root handle 1: htb default 10",
             "tc class add dev to-b parent 1: classid 1:10 htb rate 15mbit quantum 1500",
+            # An IFB device flags its packets to skip the next tc action. Unless one uses the flag up, it crosses the
+            # veth, and the packets then miss the ingress hook by which the air forwards them.
+            "tc filter add dev to-b parent 1: u32 match u32 0 0 flowid 1:10 action mirred egress mirror dev lo",
         )
         await expect_held_to(stage, flow, 1000, "beside an operator's queue, the stream")
         stage.observe("htb 1:" in await run("tc qdisc show dev to-b root"), "the operator's queue has gone")
