@@ -9,7 +9,8 @@ All figures are from the simulator, with one run for each seed. The evenings hav
 | before | 0.971, 0.981, 0.977 | 1.7, 1.6, 2.3 | 0.914, 0.933 | 0.816 |
 | all the rules below | 0.970, 0.980, 0.970 | 2.0, 1.5, 2.7 | 0.891, 0.920 | 0.830 |
 
-The town also gains by [fewer changes of steward](#late-starts-in-a-town).
+The town also gains by [fewer changes of steward](#late-starts-in-a-town). With 600 relays, an evening went from 0.973 to 0.970, and kept every promise. The evening with faults had 0.957, and one start that waited 13 s while two relays of its path crashed in turn.
+All these runs came before the fixes under [what the first version broke](#what-the-first-version-broke).
 
 ## A steward's deadlines
 
@@ -21,7 +22,7 @@ Choosing among the nearer half of the senders, as before, gave 0.973 for the fir
 
 ### Pinning in every overload
 
-The exact rule pins in every overload. (Over 120 s, the town had 0.86 before.) It is what you get if `_is_routine` always returns false.
+The exact rule pins in every overload. (Over 120 s, the town had 0.86 before.) It is kept as `experiments/pin-in-every-overload.patch`.
 
 | variant | first evening | town |
 | --- | --- | --- |
@@ -41,7 +42,7 @@ We exempt those overloads, since the exact rule takes far viewers to their base 
 ## A guard's deadlines, and notices
 
 A guard used to cut what it thought was the excess, and could do nothing about its rivals but become a steward. Now it pins its streams at their deadlines. If that cannot make room, it sends its rivals' guards a notice, and they keep the same deadline.
-A guard stands in at once only if base layers no longer fit, and it assumes that both directions have fallen.
+A guard stands in at once only if base layers no longer fit or it has promised a start, and it assumes that both directions have fallen.
 
 We drew trees of up to seven relays on hops of 150 ms, with a steward that no stream crosses.
 
@@ -59,7 +60,7 @@ A relay that is itself a starved steward ignores notices, and cuts only the exce
 
 ## Rivals with a long way round (W14)
 
-The steward at the fade did not know whether a rival's start had been admitted, and began to search for it only after the fade. The news of a start's fate is now urgent, and if it is lost it is flooded as far as mail goes.
+The steward at the fade did not know whether a rival's start had been admitted, and began to search for it only after the fade. If the news of a start's fate is lost between two relays that only hear each other, it is now flooded as far as mail goes.
 With ways round of four, five and nine hops, all 27 runs are in time. Floods are still held back in crowded air and among starved relays.
 With no way round, the preemption that came late and was undone no longer happens. It had already gone before these changes, probably with the emulated radios' beacons.
 
@@ -67,7 +68,7 @@ With no way round, the preemption that came late and was undone no longer happen
 
 Both seeds pass after any change of timing, so each fix was applied to the commit at which its seed failed, and made it pass there.
 
-- **95200061.** Three starts were admitted in a fade, and the news of two took 1.5 s. A start whose news is overdue ranks last, but it counted against no other start. Each fitted alone, so none was preempted. Overdue starts now count against each other.
+- **95200061.** Three starts were admitted in a fade, and the news of two took 1.5 s. A start whose news is overdue ranks last, but it counted against no other start. Each fitted alone, so none was preempted. Overdue starts now count against each other, if their homes may let them send.
 - **95200593.** A steward had lowered a stream's price so that its sender would keep a layer, allowing for the other zone's price of that time. That rose later. When our own group's price rose too, 32 s into a calm, the sender gave the layer up. The lowered price now follows the other zones' rises.
 
 ## Slow stewards and the optimum
@@ -90,7 +91,29 @@ With 600 relays, 25 starts took over 10 s, and the slowest 27 s. There were two 
 - A relay stood in for its distant steward whenever anyone came into earshot. Nearly all of those were idle, or members of the same zone. It now waits for the newcomer's announcement, and stands in only if that is busy in another distant zone. In a town of 150 relays that took the stand-ins of the first 28 s from 28 to one, and its late starts from eight to none.
 - Any relay with two radios took over from a slightly junior steward after 5 s. In a town nearly all have two, so each takeover set off another wave, 5 s later. It now needs more radios, or twice the links.
 
+Seven starts of the 600 relays are still late: six by up to 1.3 s, and one by 7 s. They were not traced, and the usual start there takes 4.8 s. The town's picture is 0.906, and was not measured before.
+
 A restarted steward also ends its old term, whose routes used to go round. In a small mesh they now last 1.2 s after the restart, where they lasted 1.8 s. The evening with faults that had shown stalls of 12 s (seed 8301) no longer showed them before this change.
+
+## What the first version broke
+
+| what | cause | fix |
+| --- | --- | --- |
+| On hops of 400 ms, a start was admitted 2.1 s after a fade. | A notice stops no start, and the guard no longer stood in for one. | It stands in after a deep fall if it has promised a start. |
+| A steward on a sixtieth of a core preempted 0.5 s late. | Its neighbour doubted it and pinned 400 streams at once, which was more work for it. | The allowance for an earlier overload is ten hops' delay, which is little on quick hops. A notice is sent again only if it has become much more pressing. |
+| A backlog after an outage was late on six seeds of ten, and on three without the floods. | A start's fate was flooded whenever a relay crashed. | It is flooded only between rivals. Six seeds were still late, so the floods may not have been the cause. |
+| A start evicted another after a restart (seed 100096100137). | Starts that only seemed to hold airtime counted as overdue. | Only those that may be sending count. |
+| The last of 300 starts across a slow relay was late. | The new rules cost 3% more calls. | Most of those calls are skipped. Five seeds of six are in time. |
+
+Seed 1091 showed an older fault. A zone kept offering a layer that it then declined, and each time another zone cut a stream to make room. It now offers that layer again only if it fits.
+
+## Chaos, and real relays
+
+Of 1,800 usual runs (300 from seed 96100000, and 1,500 from 96101000), three were wrong and one late. All three were waits for dead relays, and the two that we replayed failed before these rules too.
+Of 300 runs aimed at stewards (from seed 100096100000), three were wrong and six late. One is in the table above. In 100096100249 a stand-in preempted a start of a high rank as it was being admitted, which is W20. In 100096100255 a stream stayed stalled for 19 s after several pauses, as it did before.
+
+`make outside SEED=232027 ARGS=bad-air` was run twice on two cores, and had no late overload in 106 faults. One run at `017e4e53` had none either, so that fault (W11) is neither reproduced nor traced.
+That older run kept every promise. The two new ones had nine and five late starts, on cores that other work shared, and some late reports of stalls.
 
 ## What no design avoids
 
