@@ -85,13 +85,13 @@ def used_s(pid: int) -> float:
     return sum(map(int, Path(f"/proc/{pid}/stat").read_text().split()[13:15])) / os.sysconf("SC_CLK_TCK")
 
 
-def await_classes(roofs: Roofs) -> None:
-    """Listing them would take the kernel too long, so this waits until the gate has calmed down."""
+def await_calm(roofs: Roofs) -> None:
+    """Listing the classes would take the kernel too long."""
     began_at, before_s = time.monotonic(), -math.inf
     while (now_s := used_s(roofs["a"].gate.pid)) > before_s + 1:
         before_s = now_s
         time.sleep(5)
-    print(f"the classes were built within {time.monotonic() - began_at - 5:.0f} s", flush=True)
+    print(f"the gate has settled within {time.monotonic() - began_at - 5:.0f} s", flush=True)
 
 
 def costs(roofs: Roofs, phase: str) -> None:
@@ -129,7 +129,7 @@ def main() -> None:
         start_relays(roofs, "A")
         roofs["a"].start_gate()
         wait(lambda: len(links(roofs)) > SECTORS + SECTORS // PER_TOWER, "the tree")
-        await_classes(roofs)
+        await_calm(roofs)
         costs(roofs, "idle")
         (sender := multiprocessing.Process(target=send, args=(roofs,), daemon=True)).start()
         stack.callback(sender.kill)

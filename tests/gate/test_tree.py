@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from airfare.gate.learning import MOST_QUIET, MOST_ROUNDS, ROUND_S
 from airfare.gate.numbers import Part, household_class
 from airfare.gate.reports import report_of
-from airfare.gate.tree import DRAIN_S, Figures
+from airfare.gate.tree import CLASSED_AT_ONCE, DRAIN_S, Figures
 from airfare.model.quotes import PathPrice
 from airfare.model.tree import StatedLink
 from airfare.radio.linux.datapath.htb import TOP
@@ -343,3 +343,22 @@ def test_thirty_fades_among_72_busy_sectors_are_followed_within_2_s():
     assert learned(towers) == {f"s{n}" for n in range(0, 60, 2)}
     assert max(delay_s(towers, f"s{n}") for n in range(72)) < 0.03
     assert towers.probes / 4 <= 2 * (MOST_ROUNDS / ROUND_S + 2 * MOST_QUIET)
+
+
+def test_in_a_long_list_a_household_gets_its_classes_within_a_step_of_becoming_busy():
+    towers = Towers(*HILL)
+    *_, last = towers.add("north", CLASSED_AT_ONCE + 50, 0, ceiling_kbps=3000)
+    towers.run(1)
+    assert len(towers.tree.classes[0]) < 3 * CLASSED_AT_ONCE + 20
+    last.wanted_kbps[0] = math.inf
+    towers.run(0.5)
+    towers.run(1)
+    assert got_kbps([last]) == pytest.approx(3135)
+
+
+def test_a_gate_that_only_observes_puts_a_towers_queue_on_the_tower():
+    towers = Towers(*HILL, shapes=False)
+    towers.add("north", 3, 5000), towers.add("south", 3, 5000)
+    warm(towers).airs["hill"][0].kbps = 15_000
+    towers.run(20)
+    assert learned(towers) == {"hill"} and towers.link("hill").capacities[0].kbps == pytest.approx(14_250, rel=0.1)

@@ -131,7 +131,8 @@ class Towers:
         classes, members, turns, rates, room = self.tree.classes[way], defaultdict(list), {}, {}, {}
         for home in (each for each in self.homes.values() if each.wanted_kbps[way]):
             number = household_class(self.household(home).number, Part.BULK)
-            turns[home], rates[home] = classes[number].quantum, 0
+            number = number if number in classes else TOP
+            turns[home], rates[home] = classes[number].quantum if number != TOP else 1, 0
             members[home], room[home] = [home], min(home.wanted_kbps[way], home.window_kbps[way])
             while self._shapes and number != TOP:
                 members[number].append(home)

@@ -95,6 +95,7 @@ class Household:
     busy_at: float
     terms: list[Terms | None] = field(default_factory=lambda: [None, None])  # for which its classes were made
     station: "Station | None" = None
+    has_classes: bool = True  # Until it has, its packets pass straight through the queue.
     booked_kbps: float = 0  # while it attends a meeting
 
     def minimum_kbps(self, direction: Direction) -> float:

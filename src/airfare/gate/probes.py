@@ -10,6 +10,7 @@ from typing import Generic, NamedTuple, TypeVar
 
 from airfare.gate.delays import DAY_S
 from airfare.radio.linux.kernel import Address
+from airfare.radio.linux.netlink import force_send_buffer
 
 T = TypeVar("T")
 
@@ -18,6 +19,7 @@ _ECHO, _TIMESTAMP, _ECHO_V6 = 8, 13, 128
 _ECHO_REPLY, _TIMESTAMP_REPLY, _ECHO_REPLY_V6 = 0, 14, 129
 _SO_TIMESTAMP, _STAMP = 63, struct.Struct("=qq")  # SO_TIMESTAMP_NEW, which has 64 bits on any machine
 _SOL_RAW, _FILTER = 255, 1
+_BUFFER_BYTES = 4 << 20  # A probe counts against it while it waits in any of this machine's queues, as for ARP.
 _MOST_READ = 4096  # at once
 
 
@@ -44,7 +46,7 @@ class Probes(Generic[T]):
             each.close()
 
     def send(self, question: T, to: Address, *, asks_time: bool) -> None:
-        self._sequence = (self._sequence + 1) % 2**13
+        self._sequence = (self._sequence + 1) % 2**15
         kind = _ECHO_V6 if to.version == 6 else _TIMESTAMP if asks_time else _ECHO
         total = (kind << 8) + self._identifier + self._sequence
         checksum = ~(total % 0xFFFF) & 0xFFFF
@@ -82,4 +84,7 @@ class Probes(Generic[T]):
 def _raw_socket(family: int, protocol: int) -> socket.socket:
     made = socket.socket(family, socket.SOCK_RAW | socket.SOCK_NONBLOCK, protocol)
     made.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMP, 1)
+    made.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _BUFFER_BYTES)
+    with contextlib.suppress(PermissionError):
+        made.setsockopt(socket.SOL_SOCKET, force_send_buffer(), _BUFFER_BYTES)
     return made

@@ -8,7 +8,7 @@ import math
 from collections import deque
 from collections.abc import Sequence
 from copy import deepcopy
-from heapq import heappop, heappush
+from heapq import heappop, heappush, nlargest
 from typing import NamedTuple, Protocol
 
 from airfare.gate.airtime import apportion, fitting_minimums, weigh
@@ -30,6 +30,9 @@ from airfare.radio.linux.kernel import Address
 
 HEADERS = 1.045  # A plan counts payload, and HTB counts frames.
 DRAIN_S = 3.0
+# The kernel takes longer to add a class the more it has, and holds its network lock meanwhile. So beyond the first few,
+# a household gets its classes only once it is busy.
+CLASSED_AT_ONCE, CLASSED_IN_A_STEP = 200, 100
 
 
 class Counters(Protocol):
@@ -136,6 +139,9 @@ class Tree:
             shares = (share for each in self.busy if (share := each.shares[direction]).is_busy)
             reprice([link.groups[direction] for link in self.links], shares, self.curves, seconds)
             self._weigh(changed, direction)
+        unclassed = (each for each in self.busy if not each.has_classes)
+        for household in nlargest(CLASSED_IN_A_STEP, unclassed, key=lambda each: sum(s.use_kbps for s in each.shares)):
+            household.has_classes = True
         for household in changed:
             self.write_household(household)
         for link in self.links:
@@ -207,7 +213,7 @@ class Tree:
             plan_kbps = HEADERS * (household.listed.ceiling(uploads=direction == Direction.UP) or math.inf)
             station_kbps = household.station.capacities[direction].limit_kbps if household.station else math.inf
             share.ceiling_kbps = min(plan_kbps, station_kbps)
-            if (terms := terms_of(share)) != household.terms[direction]:
+            if household.has_classes and (terms := terms_of(share)) != household.terms[direction]:
                 household.terms[direction] = terms
                 self.classes[direction].update(household_classes(terms))
 
@@ -221,6 +227,7 @@ class Tree:
         household = Household(listed, number, link, shares, Witness(address), words, -math.inf)
         self.households[listed.prefixes] = self.witnessed[household.witness] = household
         link.households.add(household)
+        household.has_classes = len(self.households) <= CLASSED_AT_ONCE
         return household
 
     def _move(self, household: Household, link: Link) -> None:

@@ -91,7 +91,7 @@ class Netlink:
             for sequence, (kind, flags, body) in enumerate(requests, first)
         )
         if len(batch) > _USUAL_BUFFER_BYTES:
-            self._socket.setsockopt(socket.SOL_SOCKET, _force_send_buffer(), len(batch))
+            self._socket.setsockopt(socket.SOL_SOCKET, force_send_buffer(), len(batch))
         self._socket.send(batch)
         answers: list[bytes | OSError | None] = [None] * len(requests)
         try:
@@ -171,7 +171,7 @@ def number(found: Attributes, kind: int) -> int:
     return int.from_bytes(found.get(kind, b""), sys.byteorder)
 
 
-def _force_send_buffer() -> int:
+def force_send_buffer() -> int:
     """SO_SNDBUFFORCE, which Python does not name. It is the one option of ours whose number differs among routers."""
     return 31 if os.uname().machine.startswith("mips") else 32
 
