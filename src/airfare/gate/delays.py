@@ -18,6 +18,7 @@ DAY_S = 86_400  # An ICMP timestamp counts the milliseconds since midnight.
 TRIES = 4  # with no answer, after which a witness is asked in another way
 MUTE_S = 30.0  # for which one that answers neither way is left alone
 LOST_S = 3.0
+USUAL_S = 6.0  # A witness that has answered so recently is expected to answer again.
 STRAGGLER_S = 0.05  # for which a round waits for its other answer, beyond twice the time of its first
 DEAF_ROUNDS = 20  # in a row that have shown nothing, after which a link's delay is not known
 LOSS_WEIGHT = 0.02  # of each round
@@ -117,12 +118,13 @@ class Round:
     arrived: Totals | None = None  # upward, when its first answer was read
     before: "Round | None" = None  # of the link before it, at the same moment
     must_agree: bool = False  # With no cut to test it, two sectors' queues pass for their tower's unless they differ.
+    dropped: int = 0  # of its probes, to witnesses that usually answer. It is set once the round is over
     lost: int = 0  # probes since the last round that showed the delay, to witnesses that usually answer
 
     @property
     def is_telling(self) -> bool:
-        """One queued answer of two shows nothing."""
-        return bool(self.answers) and (len(self.answers) == self.asked or not self.delays.is_queued)
+        """One queued answer of two shows nothing, unless the other probe seems to have met an overflow."""
+        return bool(self.answers) and (len(self.answers) + self.dropped == self.asked or not self.delays.is_queued)
 
     @property
     def delays(self) -> Delays:
@@ -185,12 +187,14 @@ class Panel:
         """Yields, in order, the rounds that show the delay."""
         while self._rounds and self._is_over(now, self._rounds[0][0]):
             first, members = self._rounds.popleft()
+            missing = members.keys() - {witness for _, witness in first.answers}
+            if not first.is_telling:
+                first.dropped = sum(each.has_answered_since(now - USUAL_S) for each in missing)
+            self._lost += first.dropped
             self._close(first)
             if first.answers:
                 self._quickest = members[min(first.answers, key=lambda each: each[0].round_trip_s)[1]]
-            if not first.is_telling:
-                self._lost += sum(each.has_answered_since(now - LOST_S) for each in members) - len(first.answers)
-            else:
+            if first.is_telling:
                 self.heard_at, self.delay_s = now, first.delays.round_trip_s
                 first.lost, self._lost = self._lost, 0
                 yield first
