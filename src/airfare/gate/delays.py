@@ -22,7 +22,6 @@ USUAL_S = 6.0  # A witness that has answered so recently is expected to answer a
 STRAGGLER_S = 0.05  # for which a round waits for its other answer, beyond twice the time of its first
 DEAF_ROUNDS = 20  # in a row that have shown nothing, after which a link's delay is not known
 LOSS_WEIGHT = 0.02  # of each round
-AGREEING = 1.1  # Two delays within this factor may be one queue's.
 LONG_TRIP_S = 0.1  # Few idle paths have a longer round trip.
 BASELINE_S = 300.0  # The quickest round trip of the last one or two such spans is taken to have met no queue.
 
@@ -117,7 +116,6 @@ class Round:
     answers: list[tuple[Delays, Witness]] = field(default_factory=list)
     arrived: Totals | None = None  # upward, when its first answer was read
     before: "Round | None" = None  # of the link before it, at the same moment
-    must_agree: bool = False  # With no cut to test it, two sectors' queues pass for their tower's unless they differ.
     dropped: int = 0  # of its probes, to witnesses that usually answer. It is set once the round is over
     lost: int = 0  # probes since the last round that showed the delay, to witnesses that usually answer
 
@@ -131,8 +129,6 @@ class Round:
         """The least of each direction."""
         timed = [each for each, _ in self.answers if each.down_s is not None]
         least_s = min(each.round_trip_s for each, _ in self.answers)
-        if self.must_agree and max(each.round_trip_s for each, _ in self.answers) > AGREEING * least_s + CLEAR_S:
-            return Delays(0, 0 if timed else None)
         if not timed:
             return Delays(least_s, None)
         down_s = min(least_s, *(each.down_s or 0 for each in timed))

@@ -17,7 +17,7 @@ from airfare.gate.delays import LOST_S, Delays, Panel, Round, Witness
 from airfare.gate.nodes import Link, Node, Station
 from airfare.gate.numbers import Direction
 from airfare.gate.tree import Tree
-from airfare.gate.watching import WatchedCapacity
+from airfare.gate.watching import Agreement, WatchedCapacity, is_surely_its_own
 
 ROUND_S = 0.05  # between the rounds of a busy link
 QUIET_ROUND_S = 1.0
@@ -51,6 +51,7 @@ class _Notes:
 
     ready_at: float
     urgent_until: float = -math.inf
+    agreement: Agreement = field(default_factory=Agreement)
     blame: Blame = field(default_factory=Blame)
 
 
@@ -146,7 +147,6 @@ class Learning:
         """An inner link's queue could not be told from that of its only branch which answers."""
         least = 2 if isinstance(node, Link) and node.children and not node.router else 1
         begun, witnesses = node.panel.begin(self._tree.totals(now, node, Direction.DOWN), least)
-        begun.must_agree = least == 2 and isinstance(node.capacities[0], WatchedCapacity)
         begun.before = before.panel.latest if before else None
         yield from (Question(witness, node, begun) for witness in witnesses)
 
@@ -182,6 +182,9 @@ class Learning:
                 return
         notes.blame.note(whole.round_trip_s, arrived)
         own = whole.beyond(finished.before.delays if finished.before and finished.before.is_telling else _NO_DELAYS)
+        if isinstance(down, WatchedCapacity):
+            is_shared = not (isinstance(node, Link) and node.children) or notes.agreement.is_one_queue(finished)
+            own = own if is_shared and is_surely_its_own(own, whole) else _NO_DELAYS
         is_blind = own.down_s is None
         blames_uploads = is_blind and own.is_queued and notes.blame.direction(now, node.capacities) is Direction.UP
         if not (is_blind and own.is_queued):

@@ -2,12 +2,42 @@
 
 from collections import deque
 
-from airfare.gate.capacity import FALL_S, LEAST_KBPS, QUEUED_S, SAFE_SHARE, Capacity, Sample
+from airfare.gate.capacity import CLEAR_S, FALL_S, LEAST_KBPS, SAFE_SHARE, Capacity, Sample
+from airfare.gate.delays import Delays, Round, Witness
 
 SPAN_S = 1.0  # over which a rate is measured
 STEADY = 0.7  # A full link's rate stays within this factor.
 FLAT_S = 4.0  # A delay that stays the same for so long while the rate does not is a longer route.
 MEMORY_S = 30.0  # for which a capacity stands after the last queue, unless the link is seen to carry more
+STANDING_S = 0.025  # A burst alone can delay probes by less, on a link that is idle between bursts.
+AGREEMENT_WEIGHT = 0.05  # of each round
+APART, NOISE_S = 0.4, 0.001  # One queue moves two delays apart by less than this share of what it moves them both.
+MOST_PAIRS = 256
+BEYOND_S = 0.08
+
+
+def is_surely_its_own(own: Delays, whole: Delays) -> bool:
+    """While a queue stands before a link, its witnesses' baselines may be wrong by much of that queue."""
+    return whole.round_trip_s - own.round_trip_s <= CLEAR_S or own.round_trip_s > BEYOND_S
+
+
+class Agreement:
+    """Tells a tower's queue from one on each of its sectors, by whether the delays rise and fall together."""
+
+    def __init__(self) -> None:
+        self._last: dict[frozenset[Witness], dict[Witness, float]] = {}  # the delays of each pair's last round
+        self._together_s = self._apart_s = 0.0
+
+    def is_one_queue(self, finished: Round) -> bool:
+        delays_s = {witness: each.round_trip_s for each, witness in finished.answers}
+        if len(delays_s) == 2:
+            if len(self._last) > MOST_PAIRS:
+                self._last.clear()
+            last, self._last[frozenset(delays_s)] = self._last.get(frozenset(delays_s), delays_s), delays_s
+            first_s, second_s = (delay_s - last[witness] for witness, delay_s in delays_s.items())
+            self._together_s += AGREEMENT_WEIGHT * (min(abs(first_s), abs(second_s)) - self._together_s)
+            self._apart_s += AGREEMENT_WEIGHT * (abs(first_s - second_s) - self._apart_s)
+        return self._apart_s < APART * self._together_s + NOISE_S
 
 
 class WatchedCapacity(Capacity):
@@ -47,7 +77,8 @@ class WatchedCapacity(Capacity):
                 self._queued.clear()
                 self._believe(self.most_kbps)
                 return True
-            if sample.delay_s > QUEUED_S and sample.elastic_kbit - samples[0].elastic_kbit > LEAST_KBPS * span_s:
+            is_standing = min(each.delay_s for each in samples) > STANDING_S
+            if is_standing and sample.elastic_kbit - samples[0].elastic_kbit > LEAST_KBPS * span_s:
                 self._found_kbps, self._rises_at = kbps, now + MEMORY_S
                 self._believe(SAFE_SHARE * kbps)
         return False
