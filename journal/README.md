@@ -20,8 +20,8 @@ older ones use older names, and their figures are of the commits that they name.
 | 11 | [Waiting is better than a wrong answer.](late-rather-than-wrong.md) |
 | 12 | [A relay that falls behind slows down](slow-down-do-not-collapse.md), and does not collapse. |
 | 13 | [Capacity is what keeps a link's queue short.](learning-capacity.md) |
-| 14 | [Unused airtime is lent](lending-airtime.md), to films before downloads. |
-| 15 | [The gate fails open.](a-gate-that-fails-open.md) |
+| 14 | [Unused airtime is lent](lending-airtime.md) to the origin's streams. |
+| 15 | [Households have shares, and no streams](households-pay-prices.md), and [the gate fails open](a-gate-that-fails-open.md). |
 | 16 | [The kernel is asked where a stream's own packet would go.](following-the-packets.md) |
 | 17 | [The origin swaps only segments that it has verified.](swapping-only-verified-segments.md) |
 | 18 | [The audit works on step functions](an-audit-with-no-ticks.md), and shares no logic with the protocol. |
@@ -48,11 +48,21 @@ older ones use older names, and their figures are of the commits that they name.
 | [evidence-that-packets-arrive](evidence-that-packets-arrive.md) | What shows that an active stream arrives? | Each relay's counts, and the last relay's neighbour table. |
 | [asking-for-a-missing-fact](asking-for-a-missing-fact.md) | What if a sender's address or a link's capacity is unknown? | The start is refused, with the remedy. |
 | [no-guessed-base-layers](no-guessed-base-layers.md) | At what rate is an unknown segment booked? | At its own. |
-| [households-pay-prices](households-pay-prices.md) | Should a household have a stream? | No: one share that follows measured use does better. It is still a patch. |
+| [households-pay-prices](households-pay-prices.md) | Should a household have a stream? | No. A class in each direction, whose share follows measured use, has replaced it. |
+| [a-history-in-blocks](a-history-in-blocks.md) | How does a year of 3,000 households fit in 1 GB? | In compressed blocks of 64, by the minute, the hour and the day. |
+| [reading-the-radios](reading-the-radios.md) | When does a radio's own figure count? | Only where pings and idle airtime show nothing better. |
+| [booking-a-meeting](booking-a-meeting.md) | How do late viewers get room without evicting a stream? | By a fixed limit on each link, from the moment of booking. |
+| [deadlines-for-cuts](deadlines-for-cuts.md) | Why did overloads outlast 2 s? | Cuts depended on a steward, or on being just deep enough. Guards now keep the deadline too, at a cost in picture. |
+| [riding-out-short-silences](riding-out-short-silences.md) | Must a pause of a second stall a stream? | No. It falls to its base layer first. |
+| [the-ledgers-last-wrong-answers](the-ledgers-last-wrong-answers.md) | How does a confirmed stream keep its rank and its name? | Every saved start is admitted, and the earlier of two streams of one name is renamed. |
+| [evidence-from-the-viewer](evidence-from-the-viewer.md) | What shows that a viewer that ignores pings gets its stream? | Its acknowledgements or reports. |
+| [no-stream-where-it-cannot-be-shaped](no-stream-where-it-cannot-be-shaped.md) | What if a relay cannot enforce a grant? | It does not carry the stream. |
+| [a-class-where-the-stream-leaves](a-class-where-the-stream-leaves.md) | Why was a gateway with eight interfaces slow to recover? | Each stream had a class on all of them, and Linux adds a class more slowly the more there are. |
+| [airtime-that-is-not-measured](airtime-that-is-not-measured.md) | What of floods that turn, unheard rivals and bridged fades? | A pace for the worst mix of links, a setting, and the receiver's byte counter. |
 | [upward-queues-and-silences](upward-queues-and-silences.md) | Why did an upload or a silence cut downloads? | Both were taken for a queue toward the viewer. |
 | [small-transactions](small-transactions.md) | Why did a small router run out of memory? | A set changed in one large transaction. |
 | [tools-say-only-what-is-known](tools-say-only-what-is-known.md) | Why did the tools hide a full link? | Each worked out its figures by itself. |
-| [which-wrong-answers-no-design-avoids](which-wrong-answers-no-design-avoids.md) | Which wrong answers are unavoidable? | Few, and only in part. It lists the state of each. |
+| [which-wrong-answers-no-design-avoids](which-wrong-answers-no-design-avoids.md) | Which wrong answers are unavoidable? | Few, and only in part. It gives them the numbers W1 to W51, which other entries use. [The known issues](../docs/known-issues.md) have today's state. |
 | [changed-tests-of-4.0](changed-tests-of-4.0.md) | Which fault tests changed, and are they as strict? | See its verdicts. |
 | [trying-the-changes-of-4.0](trying-the-changes-of-4.0.md) | What did real processes show? | Fifteen finds, mostly where two features meet. |
 
@@ -71,6 +81,7 @@ older ones use older names, and their figures are of the commits that they name.
 | [faults-with-cues](faults-with-cues.md) | How does a saved fault keep its aim? | It waits for an event. |
 | [what-the-redesigns-made-worse](what-the-redesigns-made-worse.md) | Which saved scenarios broke, and why? | See its list. |
 | [a-gate-that-fails-open](a-gate-that-fails-open.md) | What does a household with no stream get? | A fair share, with no limit. |
+| [a-long-run-against-no-shaper](a-long-run-against-no-shaper.md) | Is any household ever worse off than with no shaper? | `make soak` plays the same faults with airfare and without. |
 | [traffic-that-nobody-reserved](traffic-that-nobody-reserved.md) | How are base layers kept from that traffic? | It yields when it makes them queue. |
 | [rules-that-do-not-change](rules-that-do-not-change.md) | How does a grant change without rewriting the rules? | Fixed rules, and named maps. |
 | [following-the-packets](following-the-packets.md) | Which way does a stream go? | The way that the kernel would send its packet. |
@@ -104,7 +115,7 @@ older ones use older names, and their figures are of the commits that they name.
 | [steering-packets-on-linux](steering-packets-on-linux.md) | How can a kernel follow a chosen path, with no lasting loop? | A mark for each next hop, the TTL in the key, and one lease. |
 | [sending-viewers-to-the-cheaper-gateway](sending-viewers-to-the-cheaper-gateway.md) | How do two gateways share new viewers? | Each origin asks its relay for a quote. |
 | [a-forecast-in-seconds](a-forecast-in-seconds.md) | How good is `airfare plan`? | Within about 2 points of the simulator, with 70 viewers or more. |
-| [plans-for-households](plans-for-households.md) | Where does a household's ceiling hold? | In the kernel, with or without a stream. |
+| [plans-for-households](plans-for-households.md) | Where does a household's ceiling hold? | In the kernel. [The gate's classes](households-pay-prices.md) have since replaced these rules. |
 | [three-ways-past-a-fence](three-ways-past-a-fence.md) | How did downloads still cost base packets? | By small rises, slower links and false claims. |
 | [a-gateway-on-linux](a-gateway-on-linux.md) | What can a sixth of a core start on Linux? | About 30 streams a second. |
 | [firewalls-that-hide-a-path](firewalls-that-hide-a-path.md) | What if a firewall drops steered packets, or pings? | Its relay is steered around, and ARP vouches for a tail's router. |
@@ -217,9 +228,9 @@ The entries below that describe the ledger, silent neighbours, the gate's light 
 | [following-grants-over-http](following-grants-over-http.md) | How does a grant reach its sender in time? | On a connection that stays open, with signs of life; one for all of a sender's streams. | current |
 | [enforcing-grants-with-tc](enforcing-grants-with-tc.md) | How is a grant enforced on marked UDP? | With `tc`. | partly replaced |
 | [enforcing-any-stream](enforcing-any-stream.md) | How is TCP enforced, and beside CAKE? | nftables picks the class, and an IFB device makes room. | current |
-| [a-gate-for-households](a-gate-for-households.md) | What about apps that never ask? | A gate asks for them, with a token base layer, and hurries their calls. | its light share and flat grants are replaced |
+| [a-gate-for-households](a-gate-for-households.md) | What about apps that never ask? | A gate asks for them, with a token base layer, and hurries their calls. | replaced: [households have no streams](households-pay-prices.md) |
 | [a-mesh-that-carries-packets](a-mesh-that-carries-packets.md) | Is it better than equal shaping, on 802.11? | On a string with one gateway, no: about the same. | replaced by the next |
-| [lending-airtime](lending-airtime.md) | How does it beat a tuned shaper at the viewer's screen? | A grant is a floor, and the rest is lent in airtime, to films before downloads. | current |
+| [lending-airtime](lending-airtime.md) | How does it beat a tuned shaper at the viewer's screen? | A grant is a floor, and the rest is lent in airtime, to films before downloads. | current for the origin's streams, and replaced for households |
 | [steering-real-players](steering-real-players.md) | How does a stock player follow a grant? | By the pace of its segments. | current |
 | [serving-any-player](serving-any-player.md) | How do seven players survive fades and outages? | The origin holds their requests, and chooses for those that will not. | current |
 | [one-copy-of-a-channel](one-copy-of-a-channel.md) | How does a village watch one live channel? | From an origin of its own. | partly replaced by the next |
@@ -240,6 +251,7 @@ The entries below that describe the ledger, silent neighbours, the gate's light 
 | [what-chaos-found](what-chaos-found.md) | What did faults at the worst moments find? | See its list. | history |
 | [reading-all-but-the-protocol](reading-all-but-the-protocol.md) | What did a reader of the daemon and the client find? | See its list. | history |
 | [independent-check](independent-check.md) | Do the promises hold for a real client? | See its rounds. | current |
+| [promise-list](promise-list.md) | Which run checks each promise? | See its tables. | verdicts of an old commit |
 | [sixteen-machines](sixteen-machines.md) | Does it hold on real machines? | It did, with a power cut and a partition. A rehearsal answered two starts late. | current |
 | [results](results.md) | How does it score on the reference valleys? | See its tables. | current |
 
@@ -247,4 +259,4 @@ The entries below that describe the ledger, silent neighbours, the gate's light 
 
 [One table](the-known-bugs-of-2.0.md) says what became of each known bug of 2.0.0, and [another](changed-tests-of-3.0.md) reviews the tests that changed since. [Steering is left out](leaving-steering-out.md).
 [bugs/](bugs/README.md) has a report of each bug: how it showed, its cause, and the fix or the attempts that failed.
-[What a router cannot know](what-a-router-cannot-know.md) argues which of the routers' bugs are physics.
+[What a router cannot know](what-a-router-cannot-know.md) argues which of the routers' bugs are physics, and [what two boxes cannot know](what-two-boxes-cannot-know.md) does the same for the ledger.

@@ -24,7 +24,7 @@ On five real relays, a second stream of 12 Mbps on a channel of 20 is refused wi
 ### What no design avoids
 
 Take two histories with the same settings, in which `a` sends to `b`, and a start comes to `c` for `d`. In one the two links disturb each other, and in the other a hill lies between them. No frame of either link is decoded at the other, and the relays are idle or lightly loaded, so all inputs are the same until both send.
-In the first the start must be refused. In the second, a refusal would leave a whole channel unused for good, against the brief's "within 5% of an offline centralized optimum". To wait shows nothing.
+In the first the start must be refused. In the second, a refusal would leave a whole channel unused for good, against the promise to come within 5% of the optimum. To wait shows nothing.
 
 **The weak point** is that a design could flood both links as a trial before it admits. That trial would itself cost the first stream base packets in the first history, unless it were made before either stream began. So this argues only for pairs whose interference begins after the last idle time. It is no full proof, and the mark stays.
 

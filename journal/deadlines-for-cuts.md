@@ -1,6 +1,6 @@
 # Deadlines for cuts
 
-**The problem.** Seven known wrong answers were overloads that outlasted 2 s. In each, the cut depended on a detour to a steward, or on being just deep enough. This page has the rules that replaced those dependencies, what they cost, and what is left.
+**The problem.** Seven known wrong answers were overloads that outlasted 2 s. In each, the cut depended on a detour to a steward, or on being just deep enough. This page has the rules that replaced those dependencies, what they cost, and what is left. Numbers such as W15 are those of [the list of wrong answers](which-wrong-answers-no-design-avoids.md#all-51-items).
 
 All figures are from the simulator, with one run for each seed. The evenings have 100 relays (seeds 8831 to 8833), and the storms 70 (8841 and 8842). The town has 150 relays, and is cut short at 55 s. Runs of nearly the same code differ by about 0.003 of picture in an evening, and by 0.03 in the town.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[The counting of packets](evidence-that-packets-arrive.md) left a regression and five wrong answers, whose proofs [a review](which-wrong-answers-no-design-avoids.md#claims-that-are-rejected) rejected. Mostly, they had left evidence unused, or had not ruled out a refusal.
+[The counting of packets](evidence-that-packets-arrive.md) left a regression and five wrong answers, whose proofs [a review](which-wrong-answers-no-design-avoids.md#claims-that-are-rejected) rejected. Mostly, they had left evidence unused, or had not ruled out a refusal. Numbers such as W35 are that review's.
 
 ## What changed
 
@@ -37,7 +37,7 @@ One of those eight resumed 3.1 s after its own route returned, while the others 
 
 ## What no design avoids
 
-The requirement is that "a viewer that ignores pings must still be served by default". So such a start may neither be refused nor wait for an answer.
+The project requires that a viewer that ignores pings is served by default. So such a start may neither be refused nor wait for an answer.
 Once it is admitted, the first promise gives it its base layer while its packets arrive, and the fifth calls it stalled when it is cut off.
 
 Call a viewer *mute* if it has never answered a ping, and its home sees no answers to its stream. Either it sends none, or they may take another way back, because its sender is beyond a router. A viewer whose reports go on while only the way to it is broken is as good as mute, since relays read only addresses, ports and sizes. The evidence that is left is this:

@@ -117,7 +117,7 @@ A packet passes through the gate's queue, then the relay's, and then any of the 
 Only the last was built. Its tests use a TBF in place of CAKE, which the tests' kernel lacks.
 
 - **A dead relay frees households,** plans too, as was promised before. The gate renews its lease only while its relay answers.
-- **A relay with a file and no `[gate]` table runs the gate in its own process.** That let the second implementation of plans go, with W37 (a weight under 1) and W42 (a ceiling for each prefix). The price is that a roof no longer holds its own household's uploads, and that a gateway's own LAN must be named as an interface.
+- **A relay with a file and no `[gate]` table runs the gate in its own process.** That let the second implementation of plans go, with its two wrong answers: a weight under 1 did not hold, and a ceiling could count for each prefix. The price is that a roof no longer holds its own household's uploads, and that a gateway's own LAN must be named as an interface.
 - **A mark on an upload counts only toward a granted stream's destination.** At first any mark counted wherever the relay had a neighbour, so a household could escape its plan. The gate hears of a stream up to a second late, so a household's marks are also believed for 2 s in every 32.
 - **UDP that fills a share is a tunnel.** Counting all UDP but QUIC as calls gave a voice call 240 ms beside its household's VPN. Its large packets now move to the bulk class, if that is free.
 - **Forged sources are not checked.** Newcomers are taken in at 400 a second at most, and replace idle households. With all numbers in use, the gate's tables take 132 MB.

@@ -4,9 +4,9 @@
 
 nftables chooses each packet's class. Three wrong answers followed from that, and in each a stream was reported as `active` while its grant did not hold.
 
-- W29: another program flushes the firewall.
-- W38: flow offloading bypasses it.
-- W43: the operator's own rules need the packet's priority and mark, which carry our class.
+- Another program flushes the firewall.
+- Flow offloading bypasses it.
+- The operator's own rules need the packet's priority and mark, which carry our class.
 
 ## The options
 

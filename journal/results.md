@@ -2,7 +2,32 @@
 
 ## Toward 4.0
 
-`airfare emulate` played three fresh evenings of 600 relays, alternately at `017e4e53` and `c3878c97`, on 32 AMD EPYC cores. An independent referee found no broken promise in any run. A miss is bold.
+### The latest figures
+
+Each row links to the entry that has its method and all its runs. A miss is bold.
+
+| what was measured | aim | result |
+| --- | --- | --- |
+| [A simulated evening's picture](the-ledgers-last-wrong-answers.md), one run | 0.98 | **0.973** |
+| [The same with 600 relays, before and after the deadlines for cuts](deadlines-for-cuts.md), which were mended afterwards | 0.98 | **0.973, 0.970** |
+| [A simulated storm's picture, before and after those deadlines](deadlines-for-cuts.md), two seeds | | 0.914, 0.933; 0.891, 0.920 |
+| [Wrong runs of chaos after those deadlines](deadlines-for-cuts.md#chaos-and-real-relays): usual ones; aimed at stewards | 0 | **3 of 1,800; 3 of 300** |
+| [The gate's dry video over a fixed tree's](households-pay-prices.md#the-benchmark), medians of nine seeds with Cubic and BBR | 1.1 | 1.13, **1.04** |
+| its video in a fade | 1.7 | 2.15, 1.85; **five runs of 18 miss** |
+| its dry downloads | 0.75 | **0.72**, 0.81 |
+| its bytes in the worst sector and phase | 0.9 | 0.93, **0.88** |
+| a call's loss in its worst 15 s | 1% | 0.2% at most |
+| what that call's 95th percentile gains, ms | 50 | **56**, 40 |
+| [VMAF on shared air, against autorate's](households-pay-prices.md#shared-air): `valley`; `ford`. One run each, before prices travelled between relays. | | **78.9** against 84.4; **78.3** against 84.2 |
+| [3,000 streams on eight Linux interfaces are back](a-class-where-the-stream-leaves.md#the-whole-evening), in s, one run: after a crash; after a lost disk | 10 | **10.5; 20.4** |
+| that gateway's memory, MB: with no fault; at its peak | 250 | 201; **290** |
+| [A year's history of 3,000 households](a-history-in-blocks.md#results): its file; its share of a core; its ranking | 1 GB; 2%; 1 s | 840 MB; 1.6%; **1.03 s** |
+
+### On 600 real processes
+
+These runs came before the deadlines for cuts, the rules for short silences, and the ledger's last changes.
+
+`airfare emulate` played three fresh evenings of 600 relays, alternately at `017e4e53` and `c3878c97`, on 32 AMD EPYC cores. A checker that was written apart from the code found no broken promise in any run. A miss is bold.
 
 | seeds 94101, 94102, 94103 | aim | `017e4e53`, under easier rules | `c3878c97`, under a rooftop's |
 | --- | --- | --- | --- |
@@ -14,12 +39,10 @@
 | switches that viewers see, for each stream-minute | 2 | 1.99, **2.20, 2.11** | 1.83, 2.00, 2.00 |
 | longest overload, s | 1.9 | 1.55, 1.55, 1.65 | 0.95, 1.30, 0.85 |
 
-The host took up to 716 s of processor time from one run, so the processor's row shows no difference. In simulation, [the wait for fences](a-rooftops-rules-in-the-lab.md) explains nearly all of the lower picture and the later starts. Three small changes to the protocol came after `c3878c97`: the final order of the queue, bargains at slow stewards, and joining zones after a restart.
+The host took up to 716 s of processor time from one run, so the processor's row shows no difference. In simulation, [the wait for fences](a-rooftops-rules-in-the-lab.md) explains nearly all of the lower picture and the later starts.
 
 At `12031613`, one run of `faults` on 600 real processes (seed 94111, 32 Intel Xeon cores) broke no promise. Its picture was **0.953** (aim 0.955), served **0.873** (0.9), and the slowest 1% of recoveries took **8.35 s** (6).
-Of 600 chaos runs from seed 95200000, two were wrong, both under one-way loss, and neither is traced. In 95200061 a load of 0.954 lasted 0.27 s too long, and in 95200593 utility stayed at 57% of the optimum.
-
-[The busy gateway](a-recovery-costs-what-has-changed.md) and [households](households-pay-prices.md) have their own figures.
+Of 600 chaos runs from seed 95200000, two were wrong, both under one-way loss. In 95200061 a load of 0.954 lasted 0.27 s too long, and in 95200593 utility stayed at 57% of the optimum. [Both have since been mended](deadlines-for-cuts.md#two-wrong-runs-of-chaos).
 
 ## 2.0
 

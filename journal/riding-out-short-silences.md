@@ -48,7 +48,7 @@ A pause begins up to 0.35 s after a heartbeat, so the stalls that remain follow 
 Eight pauses of 0.9 s in a row on eight slow hops stall 2 runs of 12, against about half.
 
 **What it costs.** A crash near the home is reported up to 0.7 s later. A preemption that a paused relay holds is later by as much, and a cut of upper layers is not.
-The saved chaos run 304600116 has become late with its own seed. With twelve seeds of loss it is late with ten, and was with eight before. The scorecard's evenings were not compared.
+The saved chaos run 304600116 has become late with its own seed. With twelve seeds of loss it is late with ten, and was with eight before. Simulated evenings were not compared.
 
 **Wrong guesses.**
 
@@ -69,7 +69,7 @@ A shorter queue delays a cut as one more hop would.
 
 ## `preempted` before `stalled`
 
-1,400 simulated cuts behind queues never showed it, nor did 700 at the commit of the report. The cause was in the Linux radio, which the simulator lacks. The tester's own set-up is not recorded, so this is a reproduction, and not a replay.
+1,400 simulated cuts behind queues never showed it, nor did 700 at the commit of the report. The cause was in the Linux radio, which the simulator lacks. The report's own set-up is not recorded, so this is a reproduction, and not a replay.
 
 A radio with no counters sends probes, and a queue toward the home delays their receipts. That passed for congestion, and took the link down to its base layers. A cut then made every probe count as lost after 2 s, which preempted the stream 2.7 s after the cut.
 The stall took 3 s or more behind such a queue. A queue of 2.5 s preempted with no cut at all. A probe now counts as lost only when a later one has arrived.

@@ -1,6 +1,6 @@
 # The ledger's last wrong answers
 
-[A review](which-wrong-answers-no-design-avoids.md) left six lines about saved changes marked Wrong, and three more that touch them. Each fix here has a test that fails without it.
+[A review](which-wrong-answers-no-design-avoids.md) left six lines about saved changes marked Wrong, and three more that touch them. Each fix here has a test that fails without it. Numbers such as W24 are that review's.
 
 Together they cost a simulated evening nothing. In one run each, `picture` was 0.9728 before and 0.9730 after, and half of the starts took 3.04 s in both. Of 500 fresh chaos runs from seed 97300000, none was wrong and one was late.
 
@@ -65,7 +65,7 @@ The home `h` has the replicas `x` and `y`. Its sender's connection breaks, and `
 2. The power fails at that moment, with no stop. `h` comes back with its own disk, `y` comes back, and `x` stays dead.
 
 The sender, `h` and `y` have the same disks and inputs in both. A successor must run in the second history, and must not in the first.
-Waiting is ruled out by the requirement: "No viewer waits for a dead replica", and "Make that the default". To refuse the successor is the same wait.
+Waiting is ruled out, since the project requires that by default no viewer waits for a dead replica. To refuse the successor is the same wait.
 The stop cannot wait for `y` or for the sender either, since "every request is answered within the promised 10 s" while one neighbour is off. The stop itself stands: the stopped stream never runs again, and the successor ends when `x` is back.
 
 ## A commit beside a catch-up
@@ -91,7 +91,7 @@ Deciding that on one disk would either bring stopped streams back or lose confir
 They were to be deleted, now that streams are revised in place. But a household still gets a new stream when the origin restarts, after an operator's stop, for a second port, and for a title whose base layer is over its cap.
 The manual promises that its cap holds through each of those, so without the copies the origin would undo a confirmed cap. They can go once a cap can name a household and not a stream.
 
-## Two lines for a reviewer
+## Two cases that remain
 
 ### Seats that no running relay knows of (W13)
 
