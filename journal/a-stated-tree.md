@@ -28,6 +28,7 @@ The fluid model in `tests/gate/towers.py` passed every case of attribution at th
 | answers begin to come 30 to 150 ms late | 2 to 4 Mbps for 8 s | Each rise of the jitter counted as a growing queue, and lowered the limit further. Undoing cuts at an impossible fall alone left 3 to 8. Growth must now exceed the jitter too. | 15 Mbps |
 | a fade to 1.5 Mbps | undone after 4 s, and a stream raised three times | A queue of 1.6 s needs longer to drain, and an overflow's losses counted as carried. | held, with no raise |
 | a gate starts behind a full queue | never drained (fluid model) | The queue was taken for the route. A first round trip over 0.1 s is now tested with a cut. | drained |
+| the gate restarts in a fade, under three streams | the streams were raised, and their queue became the baseline | The relay now keeps a learned limit for 20 s if the gate stops hearing the link. That alone left one run of three stuck, so it also keeps it while the gate is silent. | learned again in 9 restarts of 9 |
 | a stream alone in a fade | raised into it every 2.5 s (fluid model) | Streams shared the households' figure. `steady.py` now keeps them a slower one. | at most 5 times in 2 minutes |
 
 Two wrong guesses. Giving up, and forgetting the baseline, when a delay grew under a deep cut left a full queue for good after a fade that deepened for 2 s, so such a trial now only measures again. And an observer that wanted two sectors' delays to be equal before it blamed their tower put every real tower's queue on the sectors, so it now looks for delays that move together. Sectors behind a full tower still showed 40 ms of their own, which I did not trace; baselines that were taken under load are my guess. So an observer counts a sector's queue behind a tower's only above 80 ms.
