@@ -190,6 +190,21 @@ def test_a_stream_stalls_while_its_viewer_is_gone_from_a_lan_that_keeps_its_carr
     (row := Row(roofs)).play(story)
 
 
+def test_a_stream_stays_stalled_when_the_kernel_forgets_its_absent_viewer_and_resumes_when_that_is_back(roofs):
+    """Linux deletes failed entries every few seconds once its neighbour table has 128."""
+
+    async def story():
+        row.viewer.run("tc qdisc replace dev eth0 root pfifo limit 0")
+        await row.stalls_at("c")
+        for _ in range(2):
+            roofs["c"].namespace.run(f"ip neighbour flush nud all to {row.address}")
+            await stays(lambda: row.sender.grant.state is State.STALLED, 2)
+        row.viewer.run("tc qdisc delete dev eth0 root")
+        await row.arrives()
+
+    (row := Row(roofs)).play(story)
+
+
 def test_a_viewer_that_drops_all_but_its_stream_is_served_and_so_is_one_that_sleeps_while_nothing_is_sent(roofs):
     async def story():
         wall(row.viewer, "input priority 0", f"udp dport {PORT} accept; drop")

@@ -46,9 +46,10 @@ class Exits:
         for way in exits:
             if not (way.gateway and (entry := look_up(way.interface, way.gateway, netlink))):
                 continue
-            is_unanswered = not entry.is_resolved and entry.changed_s < OLD_NEWS_S
+            is_being_asked = self._may_ask and way in self._unanswered_since
+            is_unanswered = not entry.is_resolved and (is_being_asked or entry.changed_s < OLD_NEWS_S)
             if is_unanswered:
                 unanswered.append(way)
-            if self._may_ask and (is_unanswered or (way in busy and entry.confirmed_s >= ASK_S)):
+            if self._may_ask and (is_unanswered or (way in busy and ASK_S <= entry.confirmed_s < math.inf)):
                 ask_again(entry, netlink)
         return unanswered
