@@ -12,12 +12,12 @@ from airfare_lab.simulator.hazards import Hazards, OneWayLoss
 from tests.protocol.meshes import link, mesh, rates, start
 
 
-def play(way_round, lost_at):
+def play(way_round, lost_at, more_links=(), more_hears=()):
     """The fade leaves room for only one of the two streams."""
     detour = [link(ends, channel=n) for n, ends in enumerate(pairwise(way_round), 3)]
     links = [link("ha", channel=2), link("ab", 1.25), link("xy", ((0, 1.25), (lost_at + 1.5, 0.625))), *detour]
     starts = start(0, "xy", "old"), start(10, "hb", "new", priority=5)
-    scenario = mesh(links, *starts, hears=(Hearing("a", "x", 1),), duration_s=25)
+    scenario = mesh([*links, *more_links], *starts, hears=(Hearing("a", "x", 1), *more_hears), duration_s=25)
     losses = OneWayLoss("a", "x", lost_at, 25, 1), OneWayLoss("x", "a", lost_at, 25, 1)
     lines = Simulation(scenario, Hazards(losses=losses)).finish()
     return check(scenario, lines), lines
@@ -26,6 +26,13 @@ def play(way_round, lost_at):
 @pytest.mark.parametrize("way_round", ["aklmx", "aklmnx", "aklmnopqrx"])
 def test_an_overload_ends_within_2_s_although_the_way_round_has_four_hops_or_more(way_round):
     assert not any("overload" in play(way_round, 10.5 + n / 10)[0] for n in range(8))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a relay in crowded air passes no flood on")
+def test_an_overload_ends_within_2_s_although_a_relay_on_the_way_round_hears_a_crowd():
+    idle = [link(ends, channel=30) for ends in ("lw", "pq", "rs", "tu")]
+    crowd = [Hearing("l", relay, 30) for relay in "pqrstu"]
+    assert not any("overload" in play("aklmx", 10.8 + n / 10, idle, crowd)[0] for n in range(6))
 
 
 @pytest.mark.parametrize("lost_at", [10.8 + n / 10 for n in range(6)])

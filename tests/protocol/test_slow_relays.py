@@ -106,6 +106,18 @@ def test_a_pulse_that_has_waited_through_one_pause_does_not_wait_through_the_nex
         assert not pulses["a"].holders_of_leases_ending_by(simulation.hosts["a"].clock)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all senders get the shortest lease's patience")
+def test_a_pause_of_its_home_stalls_a_stream_of_one_hop_no_more_often_beside_a_long_one():
+    links = [link("az", 20), *(link(ends, 20, channel=n) for n, ends in enumerate(pairwise("abcdefghi"), 2))]
+
+    def is_stalled(at, *others):
+        scenario = mesh(links, start(0, "az", "near"), *others, Pause(at, "a"), Resume(at + 1.3, "a"), duration_s=14)
+        return State.STALLED in states(rates(Simulation(scenario).finish(), "near"))
+
+    moments = [10 + n / 20 for n in range(7)]
+    assert sum(is_stalled(at, start(0, "ai", "far")) for at in moments) <= sum(map(is_stalled, moments))
+
+
 def test_a_flood_of_starts_across_a_slow_relay_stalls_none_of_the_streams_that_run():
     """As 3,000 starts would be on a server. Its neighbours are fast, so they send it all of them in one go."""
     backbone = [link(ends, 1000, channel=n) for n, ends in enumerate(pairwise("abc"))]
