@@ -117,7 +117,7 @@ That older run kept every promise. The two new ones had nine and five late start
 
 ## What no design avoids
 
-These arguments have not been reviewed.
+[A review](which-wrong-answers-no-design-avoids.md#a-third-review) accepted the first two, and not the third.
 
 **A preemption in vain (W20).** A large stream and a small one of a lower rank share a link six hops from their home, and it fades so that only one fits.
 

@@ -1,7 +1,7 @@
 # Which wrong answers no design avoids
 
 Nine of the 51 items that [the known issues](../docs/known-issues.md) marked **Wrong** at `017e4e53` had been called unavoidable. This page judges those and six more. It is model-reviewed, by a model that wrote none of the code and none of the claims. W numbers count the marked items in order.
-[A second review](#a-second-review-for-40) follows, and ends with the state of all 51.
+[A second review](#a-second-review-for-40) and [a third](#a-third-review) follow. The page ends with [the present state of all 51](#all-51-items).
 
 An item can lose its mark without a fix in two ways.
 
@@ -200,61 +200,153 @@ Only the first two were run. The others are their authors' own words in this jou
 
 Four of these six have no test yet, and nor have the restored parts of W9, W39 and W49.
 
-### All 51 items
+### The count after the second review
 
 An item counts as still Wrong if any part of it is. 8 are fixed, 10 are now a wait or a refusal, 4 tell nobody anything false, and 29 are still Wrong. None is proved as a whole.
 Eight more marked lines were not among the 51: the six above, a steward that dies in a fade, and one storm's long overload.
 
+## A third review
+
+This part judges the claims and the removed marks since `304b185f`, when 40 lines were marked. It is model-reviewed, and its reviewer wrote none of the code and none of the claims.
+The standard has one addition. An explicit requirement of the project's owner may rule out waiting or refusing, and each proof that needs one quotes it.
+
+The reviewer read the changes, and ran small experiments of its own where it doubted a removal. It did not run the authors' tests again. So a removal that is not restored below was checked by reading.
+
+### Accepted proofs
+
+| case | why it holds | what rules out waiting and refusing |
+| --- | --- | --- |
+| [A successor after an old image has hidden a stop](the-ledgers-last-wrong-answers.md#what-is-left-an-old-image-that-hides-a-stop) | Every disk within reach is the same as after a plain power cut. | "No viewer waits for a dead replica", and "every request is answered within the promised 10 s". |
+| W4, that two boxes both confirm a name | A box with an override cannot tell whether the first is dead. A later request with only that name could be either sender's. | Plain starts that wait for ever after `--trust-disk` "must not ship". |
+| [W20, for news that is too far away](deadlines-for-cuts.md#what-no-design-avoids) | The victim must be chosen before the news can arrive. | The second promise. For news that is only a little way off: "Cut at once", and "The deadline beats the exact rank". |
+| [W44, for a viewer that does not answer its stream](evidence-from-the-viewer.md#what-no-design-avoids) | Nothing comes back, whether or not it is reached. | "A viewer that ignores pings must still be served by default". |
+| W45, for such viewers | Each of a router's scarce errors names one address, so the delay must grow with their number. Our 5 s for each, against 2 s, is a late but true report. | The same. |
+| A router that calls such a viewer unreachable, and passes its stream | Its author compared it with a missing route, which the stream's own errors would give away. But a router that also drops the stream in silence does look the same. | The same. |
+| A UDP viewer that stops its reports | It looks like one that is cut off. It keeps its rate. | The fifth promise. |
+| W35, a dropped stream that is `active` after 30 idle seconds | Nothing shows a repair while it sends nothing, and a sender may send only while it is `active`. | The first promise. |
+| [A slow hop that has not been seen quicker](riding-out-short-silences.md#a-hop-that-slows-down-both-ways) | Without a common clock, one round trip fits any split between the directions. | The first and second promises. |
+| W32, the first losses beside a stopped relay | They are those of a sudden fade. | "It fails open, as today". |
+
+**The first proof shows that two requirements conflict.** The owner also asks that a successor "must never undo an operator's stop or cap". After an old image, no design keeps both. Airfare serves the viewer, and the owner could choose the other way.
+An old image is no crash or restart, so the fourth promise is kept.
+
+### Nothing false, and no promise broken
+
+| case | why |
+| --- | --- |
+| W13, a forgotten seat | The stalled stream uses no airtime, and the start gets a base layer that is really free. The same happens by design after 10 s, and that time is our own. |
+| W20's nearer cases: a rival whose capacity is constant, and two streams with one home | A better design exists for these, so they are not proved. But the base layers do not all fit, and the promise then asks only for a deterministic rule. The second review doubted that a rule which depends on messages' delays is one. The proof now shows that every rule does, and the owner asks that ours "must stay deterministic" while the deadline comes first. The documents state it. |
+| W28's rest | A link that carries nothing has no room for a base layer, and the stall follows. It has an unmarked line. |
+| W43's first second, and its other packets | Only a stream's own packet shows the clash, and the report is as quick as for any other break. The other packets have no grant. |
+
+### Claims that are rejected
+
+| item | why the claim fails | design |
+| --- | --- | --- |
+| A dip at the end of a wait of ten minutes | The wait is not traced, and a refusal within 25 s is not ruled out. W18's doubt stands. | As for W18. |
+| W22's rest, and slow stewards' optimum | Some speed is too slow for any design, but nothing shows that these are. | Pin all streams at once. |
+| W25, a paused home | It gives every sender the patience of its longest route. In pauses of 1.3 s, a stream of one hop stalled at five moments of seven beside one of eight hops, and at one without it. The line now says so. | Give each stream its own patience. |
+| W27's rest | The box in use still answers, and carries streams. A clone does not take its frames on every link. | Keep the box that carries streams. |
+| W29's rest | A flood can cost base packets for those 0.2 s, and nobody is told. | Classify in tc where that is possible. |
+| W35's rest | No requirement rules out a refusal, and a start that names its sender could be counted. | Either of those. |
+| W38's rest | The 5 to 15 s are not proved. The proof for offloading that no counter shows holds only if no other relay sees the packets. | Compare the counts of neighbouring relays. |
+| W40 | Its author says that it is no full proof. | A trial while both links are idle. |
+| W44, for TCP from beyond a router | The proof calls that viewer mute. But the sender's retransmissions pass the home, and differ from a change of the way back. | Watch the sender's packets too. |
+| W45, the return of a viewer that would answer its stream | A try would show its repair, with no error from a router. | Keep a rate for tries, as for other losses. |
+
+### Marks that are restored
+
+Again each was mended for its test's case, and the reviewer reproduced another. All but the last have a new expected failure.
+
+| item | what is left |
+| --- | --- |
+| W9 | With the near sender taken out of its test, the overloads lasted 2.15, 2.31 and 2.49 s on five, six and seven hops. With no loss, all ended in time. A steward could cut to base layers when a busy guard falls silent. |
+| W14 | The fix is a flood, which a relay in crowded air or short of processor time does not pass on. With six idle relays in earshot of one on the way round, two moments of eight overloaded the group for 2.6 s. With 16 ms for each event at the start's relay, two of ten did so for 2.7 s, and none without the loss. |
+| W49 | An encrypted segment is known only by the suffix `.ts`. A range of one named `.m4s` was served as a seek in a plain file. Its author also notes that a remembered screen is assumed to go on with its last title. |
+| A firewall that rejects pings | It must now reject our UDP too, as a rule for all unknown traffic does. On real relays, a TCP stream whose packets passed stalled within 3 s, and had not resumed 22 s later (one run). Its acknowledgements could have overruled the errors. |
+
+### Two things that have no mark
+
+A confirmed cap can give way to a later revision that conflicts with it, but only after more bad disks than [the ledger's bounds](../docs/ledger.md#why-it-is-safe) allow. Both cannot be in force, and the promises say so.
+
+An overload that lasted 0.25 s too long in `fade-on-the-eighth-hop` has been listed with no mark since before the first review. It was seen once, like W11, and was not judged here.
+
+### The 40 lines
+
+13 were fixed, 5 became a wait or a refusal, 2 are proved, and 1 tells nobody anything false. The other 19 are still marked, most of them for fewer cases. With one new line, 20 are marked. None of those describes the loss of a confirmed start, stop or cap.
+
+### All 51 items
+
+An item counts as still Wrong if any part of it is. 16 are fixed, 13 are a wait or a refusal, one is proved, 5 tell nobody anything false, and 16 are still Wrong.
+
 | item | state | note |
 | --- | --- | --- |
-| W1, a returning neighbour saves a hidden stream | wait or refusal | Starts wait. A neighbour that is new to the home has its own line. |
+| W1, a returning neighbour saves a hidden stream | wait or refusal | Starts wait. |
 | W2, caps after two overrides | wait or refusal | The cap is refused. |
 | W3, two boxes' caps, and a spare's abandonment | wait or refusal | One box's cap waits or is refused, and the stream is only hidden. |
-| W4, two boxes confirm one name | still Wrong | Only after `--trust-disk` now. |
+| W4, two boxes confirm one name | fixed | The earlier stream is renamed. That both can be confirmed is proved. |
 | W5, a lone gateway's one disk | wait or refusal | It needs a second disk or consent. |
 | W6, `conflict` after 404 | wait or refusal | The 404 waits for its commit. |
-| W7, wrong runs of chaos | still Wrong | The causes are other ones now. |
+| W7, wrong runs of chaos | fixed | Its traced causes are. Chaos still has wrong runs, which other lines describe. |
 | W8, a start beside a silent emulated rival | wait or refusal | It waits while beacons come. With none it is W40. |
-| W9, a late report of a fall | still Wrong | Restored, for far senders. |
+| W9, a late report of a fall | still Wrong | Restored, where only a far sender can make room. |
 | W10, deep falls during a roll call | fixed | It costs more cases of W20. |
 | W11, 24 relays on two cores | still Wrong | |
 | W12, ranks by wall clocks | fixed | |
-| W13, a forgotten seat | still Wrong | The proof is rejected. |
-| W14, rivals that lose contact | still Wrong | Proved where no path joins them. |
-| W15, late cuts on eight hops | still Wrong | The pending start's part became a case of W20. The other part's proof is rejected. |
+| W13, a forgotten seat | nothing false | |
+| W14, rivals that lose contact | still Wrong | Restored, for crowded air and slow relays. Proved where no path joins them. |
+| W15, late cuts on eight hops | still Wrong | Only on links that fluctuate now. |
 | W16, a refusal after a long silence | nothing false | |
 | W17, a dip when the allocation changes | nothing false | |
 | W18, a dip before a start that has waited | fixed | The wait now ends within 30 s. |
-| W19, late cuts on slow routes | wait or refusal | Proved for admitted streams. The new rule's needless stalls have their own line. |
-| W20, a preemption in vain | still Wrong | It has more cases than before. |
+| W19, late cuts on slow routes | wait or refusal | Proved for admitted streams. |
+| W20, a preemption in vain | proved | For far news. The nearer cases tell nobody anything false. |
 | W21, a dip under a wobble's floor | nothing false | |
-| W22, a slow steward | still Wrong | Only where a rival's link fades now. |
+| W22, a slow steward | still Wrong | Only where it is the streams' home too. |
 | W23, a late stall on slow hops | nothing false | Most of it is fixed. |
-| W24, a rank lost in a power cut | still Wrong | Restored. |
-| W25, stalls beside a starved relay | still Wrong | Proved for 2 s or more. |
+| W24, a rank lost in a power cut | fixed | A saved start is admitted at its rank. |
+| W25, stalls beside a starved relay | still Wrong | Proved for a silence of 1.75 s, less the way home. |
 | W26, repeated stalls on a slow route | wait or refusal | It stalls once, as `too_far`. |
-| W27, a second box stalls streams | still Wrong | |
-| W28, `preempted` before `stalled` | still Wrong | |
-| W29, a flush of the firewall | still Wrong | |
-| W30, a public address that was never routed | still Wrong | The proof is rejected. |
+| W27, a second box stalls streams | still Wrong | Only for a clone, or a box that was replaced in the last ten minutes. |
+| W28, `preempted` before `stalled` | fixed | Where a radio's counters show the cut first, `preempted` is true. |
+| W29, a flush of the firewall | still Wrong | For about 0.2 s now. |
+| W30, a public address that was never routed | wait or refusal | It is refused until `mesh_prefixes` is set. |
 | W31, no carrier, `rp_filter`, an old MAC address | fixed | Streams that cannot be counted are W35. |
-| W32, downloads on a shared channel | still Wrong | |
-| W33, a flood that turns | still Wrong | |
+| W32, downloads on a shared channel | still Wrong | Proved for the first losses beside a stopped relay. |
+| W33, a flood that turns | fixed | |
 | W34, a full collection of garbage | fixed | |
-| W35, a firewall's drops | still Wrong | Most of it is fixed. The proofs for the rest are rejected. |
+| W35, a firewall's drops | still Wrong | Only where neither its packets nor its viewer's answers are counted. |
 | W36, an IPv6 sender behind a router | wait or refusal | It must give `source`. |
 | W37, a weight under 1 | fixed | Only the gate's code holds weights now, and it splits offloaded packets. |
-| W38, flow offloading | still Wrong | |
-| W39, a proxy that names no client | still Wrong | Restored, for callers with no token. |
-| W40, rivals that cannot decode each other | still Wrong | |
-| W41, a fade behind a bridged radio | still Wrong | Proved for the first losses. |
+| W38, flow offloading | still Wrong | A flowtable is refused at once, and most other offloading within 15 s. |
+| W39, a proxy that names no client | wait or refusal | The start must give `source` or `from`. |
+| W40, rivals that cannot decode each other | still Wrong | Unless the operator names them. |
+| W41, a fade behind a bridged radio | still Wrong | Mostly fixed between two relays. Proved for the first losses. |
 | W42, a ceiling for each prefix | fixed | A household has one class, which no firewall rule chooses. |
-| W43, a mark and a class | still Wrong | |
-| W44, a silent drop in a tail | still Wrong | Proved for a viewer that has answered pings and sends nothing else. |
-| W45, mute viewers stall one by one | still Wrong | The proof is rejected. |
+| W43, a mark and a class | wait or refusal | The stream stalls as `unshaped`. |
+| W44, a silent drop in a tail | still Wrong | Only for TCP from beyond a router. Proved for a viewer that does not answer its stream. |
+| W45, mute viewers stall one by one | still Wrong | Only for the return of a viewer that would answer its stream. The rest is proved. |
 | W46, a plain link with no figure | wait or refusal | The start is refused. |
 | W47, a late start with no number | fixed | |
-| W48, a cut behind a sender's queue | still Wrong | The claim is rejected. |
-| W49, a guessed base layer of 500 kbps | still Wrong | Restored, for byte ranges. |
+| W48, a cut behind a sender's queue | fixed | The sender falls to its base layer. |
+| W49, a guessed base layer of 500 kbps | still Wrong | Restored, for encrypted segments. |
 | W50, a change of title on a full path | fixed | |
 | W51, a variant that is opened by itself | fixed | |
+
+### The later lines
+
+Ten of the 40 lines were not among the 51, and the last row is the new one. W7 had two lines.
+
+| line | state | note |
+| --- | --- | --- |
+| A neighbour that is new to the home | wait or refusal | Starts wait. |
+| A successor outlives a stop | proved | After a lost disk, none starts. |
+| A household's cap after a lost disk | wait or refusal | The household keeps to its base layer. |
+| A cap and a revision that conflict | fixed | |
+| A storm's long overload | fixed | What is left of it is in W15's line. |
+| Hops that slow down in both directions | fixed | Proved for a hop that has not been seen quicker. |
+| A start on a route of 1.40 s | fixed | Its hops are measured again first. |
+| A steward that dies in a fade | still Wrong | Only for a rival's far sender now. |
+| Slow stewards' optimum | still Wrong | |
+| A firewall that rejects pings | still Wrong | Restored, if it rejects our UDP too. |
+| A dip at the end of a wait of ten minutes | still Wrong | It is newly listed, and older than these changes. |
