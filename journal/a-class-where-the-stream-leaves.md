@@ -62,3 +62,14 @@ No answer was wrong. Starts also took up to 20 s after the four hubs, and 12 s i
 
 Memory passes 250 MB only after the lost disk, for two reasons. The new disk keeps every old stop for another ten minutes, so the gateway remembers up to twice as many.
 And the 1,600 connections of the backlog never closed, since aiohttp uses idle ones in rotation. The library now closes a connection that is idle for 2 s, which that run did not have.
+
+One run on emulated radios, on the same four cores and with that change, kept every promise except after the lost disk. There streams took 13.3 s, and starts 13.8 s. A crash took 7.2 s, and the gateway had 233 MB at most.
+
+**Emulated radios may have become slower.** They use no enforcer, so the cause is elsewhere, and I have not traced it. These runs alternated on a machine of their own, with `--history 20000 --age 35 --after 20 gateway_crash gateway_disk_lost`. My limit of 195 s for a run cut most of them short.
+
+| the slowest stream, in seconds | `304b185f` | `41e50099` |
+| --- | --- | --- |
+| crash | 8.5, 7.4 | 10.7, 9.3, 10.6 |
+| lost disk | 9.1 | 14.3 |
+
+That machine had no `nft`, so its runs on Linux radios say nothing about speed. The new relays refused every start there, as they should. The Linux radios' figures have not been measured on a quiet machine.
