@@ -20,7 +20,7 @@ I did not build the alternatives. Stewards could have kept these prices, but tha
 
 ## Results
 
-These are runs of `make packets` on six cores of a machine whose other 26 were busy. ns-3 kept time in all that are listed. Three more runs of `valley` were late, and one of `hamlet` was broken by my own mistake. The columns are VMAF, the worst player, seconds frozen, the call's p99 in ms, and downloads in Mbps.
+These are runs of `make packets` on six cores of a machine whose other 26 were busy. ns-3 kept time in all that are listed. Four more runs of `valley` were late, and one of `hamlet` was broken by my own mistake. The columns are VMAF, the worst player, seconds frozen, the call's p99 in ms, and downloads in Mbps.
 
 | version | `valley` | `ford` |
 | --- | --- | --- |
