@@ -47,7 +47,8 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 `wifi_capacity.py` plays rival estimators and Wi-Fi queues on ns-3, and `one-channel-for-each-reader.patch`, which applies to `102210d`, is a way to address datagrams that lost; see [learning-capacity.md](../learning-capacity.md).
 `households.py` puts 3,000 households behind one gate, and `households-in-background.patch` applies to `26445f0`; see [a-gate-for-households.md](../a-gate-for-households.md).
 `heartbeats-first.patch`, `put-off-lazy-work.patch` and `ticks-of-25-ms.patch` apply to `6a1825c` in that order, and `plan-only-for-air-taken.patch` to `23b7da5`; see [slow-down-do-not-collapse.md](../slow-down-do-not-collapse.md) and [what-a-relay-spends.md](../what-a-relay-spends.md).
-`lending-by-bytes.patch` applies to `a161fcd`, and is the first prototype of lending. `lending-variants.patch` applies to `9f0b629`, and has the variants of the design that replaced it, each behind an environment variable such as `AF_KEEP`; see [lending-airtime.md](../lending-airtime.md).`newest-copies.patch` applies to `606eac6`, and has the variants behind the environment variables `FIRST`, `FIRSTB`, `SOON` and `CALM`; see [what-bounds-the-picture.md](../what-bounds-the-picture.md).
+`lending-by-bytes.patch` applies to `a161fcd`, and is the first prototype of lending. `lending-variants.patch` applies to `9f0b629`, and has the variants of the design that replaced it, each behind an environment variable such as `AF_KEEP`; see [lending-airtime.md](../lending-airtime.md).
+`newest-copies.patch` applies to `606eac6`, and has the variants behind the environment variables `FIRST`, `FIRSTB`, `SOON` and `CALM`; see [what-bounds-the-picture.md](../what-bounds-the-picture.md).
 `crowds-and-margins.patch` applies to `a5013a5`, and has that entry's later variants. It reads them from a dictionary `K`, in a module `knobs` that you write.
 `lazy-steps-and-fewer-rises.patch` applies to `c2d6b53`, and has three independent changes, one in each file; see [what-a-relay-spends.md](../what-a-relay-spends.md).
 `restart-bbr.patch` applies to `ba76896`; see [gstreamer-and-the-last-freezes.md](../gstreamer-and-the-last-freezes.md).
@@ -74,3 +75,25 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 | `a-long-stand-in.patch` | a relay that stands in after a warning stays steward for 20 s | [a-rooftops-rules-in-the-lab](../a-rooftops-rules-in-the-lab.md) |
 | `settle-early.patch` | the Linux radio ends its first wait once every remembered neighbour has answered | [a-recovery-costs-what-has-changed](../a-recovery-costs-what-has-changed.md) |
 | `brake-borrowers-for-households.patch` | streams that borrow give up upper layers while households are short of air | [prices-between-relays](../prices-between-relays.md#a-film-from-the-origin) |
+
+The entries describe the rest.
+
+| files | entry |
+| --- | --- |
+| `aimed_chaos.py` | [what-chaos-found](../what-chaos-found.md) |
+| `choosing-paths/`, `steering-on-linux/`, `steering.patch` | [choosing-paths-by-price](../choosing-paths-by-price.md), [steering-packets-on-linux](../steering-packets-on-linux.md), [leaving-steering-out](../leaving-steering-out.md) |
+| `dated-answers.patch` | [a-late-report-got-a-full-grace](../bugs/a-late-report-got-a-full-grace.md) |
+| `deepest-fades.patch` | [a-fade-under-a-twentieth-preempted-nobody](../bugs/a-fade-under-a-twentieth-preempted-nobody.md) |
+| `faults_at_the_peak.py` | [listings-were-dated-when-they-arrived](../bugs/listings-were-dated-when-they-arrived.md) |
+| `kick-off/` | [the-kick-off-on-real-relays](../the-kick-off-on-real-relays.md) |
+| `origin_cost.py` | [swapping-only-verified-segments](../swapping-only-verified-segments.md) |
+| `pending-starts-yield.patch` | [cutting-at-once](../cutting-at-once.md) |
+| `plain-routers/` | [routers-with-no-relay](../routers-with-no-relay.md) |
+| `random_revisions.py` | [revising-a-stream](../revising-a-stream.md) |
+| `seventeenth-hop/` | [a-loan-that-lapsed](../a-loan-that-lapsed.md) |
+| `several-machines/` | [a-region-on-several-machines](../a-region-on-several-machines.md) |
+| `starve_a_home.py` | [slow-home-stalls-its-senders](../bugs/slow-home-stalls-its-senders.md) |
+| `unreadable-neighbours.patch` | [mixed-versions](../mixed-versions.md) |
+| `upgrade/` | [upgrading-a-running-mesh-to-2.0](../upgrading-a-running-mesh-to-2.0.md) |
+| `viewers_after_a_power_cut.py` | [successors](../successors.md) |
+| `cut-deep-for-a-wobble.patch` | [what-is-left-of-admission-and-overloads](../bugs/what-is-left-of-admission-and-overloads.md) |
