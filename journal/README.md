@@ -49,6 +49,9 @@ older ones use older names, and their figures are of the commits that they name.
 | [asking-for-a-missing-fact](asking-for-a-missing-fact.md) | What if a sender's address or a link's capacity is unknown? | The start is refused, with the remedy. |
 | [no-guessed-base-layers](no-guessed-base-layers.md) | At what rate is an unknown segment booked? | At its own. |
 | [households-pay-prices](households-pay-prices.md) | Should a household have a stream? | No. A class in each direction, whose share follows measured use, has replaced it. |
+| [prices-between-relays](prices-between-relays.md) | How do households share air that several relays use? | Each radio keeps a price, and each path's sum goes back to the gate. One evening of five is worse than before. |
+| [a-stated-tree](a-stated-tree.md) | How does one gateway tell a tower's queue from a sector's? | By which households wait. |
+| [trying-the-new-gate](trying-the-new-gate.md) | What did the gate, the tree and their tools do for a new user? | Video gains in fades, and hardly when it is dry. It lists the faults that were found. |
 | [a-history-in-blocks](a-history-in-blocks.md) | How does a year of 3,000 households fit in 1 GB? | In compressed blocks of 64, by the minute, the hour and the day. |
 | [reading-the-radios](reading-the-radios.md) | When does a radio's own figure count? | Only where pings and idle airtime show nothing better. |
 | [booking-a-meeting](booking-a-meeting.md) | How do late viewers get room without evicting a stream? | By a fixed limit on each link, from the moment of booking. |
@@ -62,7 +65,7 @@ older ones use older names, and their figures are of the commits that they name.
 | [upward-queues-and-silences](upward-queues-and-silences.md) | Why did an upload or a silence cut downloads? | Both were taken for a queue toward the viewer. |
 | [small-transactions](small-transactions.md) | Why did a small router run out of memory? | A set changed in one large transaction. |
 | [tools-say-only-what-is-known](tools-say-only-what-is-known.md) | Why did the tools hide a full link? | Each worked out its figures by itself. |
-| [which-wrong-answers-no-design-avoids](which-wrong-answers-no-design-avoids.md) | Which wrong answers are unavoidable? | Few, and only in part. It gives them the numbers W1 to W51, which other entries use. [The known issues](../docs/known-issues.md) have today's state. |
+| [which-wrong-answers-no-design-avoids](which-wrong-answers-no-design-avoids.md) | Which wrong answers are unavoidable? | Few, and only in part. It gives them the numbers W1 to W51, which other entries use, and lists the state of each. |
 | [changed-tests-of-4.0](changed-tests-of-4.0.md) | Which fault tests changed, and are they as strict? | See its verdicts. |
 | [trying-the-changes-of-4.0](trying-the-changes-of-4.0.md) | What did real processes show? | Fifteen finds, mostly where two features meet. |
 
