@@ -148,16 +148,16 @@ def pinch(page, factor):
     touches.send("Input.dispatchTouchEvent", {"type": "touchEnd", "touchPoints": []})
 
 
-def test_the_overview_says_who_is_unmanaged_and_then_that_the_gate_has_died(browser, rooftops, tmp_path):
-    named = [{"household": "10.64.5.0/24", "reason": "no_relay", "relay": "c"}]
-    report = {"unmanaged": {"no_relay": 1}, "named": named}
-    with opened(browser, rooftops[0].url, "--token-file", tmp_path / "read.token") as page:
+def test_the_overview_says_why_a_gate_shapes_nobody_and_then_that_it_has_died(browser, tmp_path):
+    gate = 'gate = { households = [{ prefix = "10.64.0.0/16", length = 24 }] }'
+    with chain(tmp_path, top=gate) as (gateway, *_), opened(browser, gateway.url) as page:
         details = page.locator("#details")
 
         def is_shown():
-            assert rooftops[0].call("PUT", "/v1/gate", report, bearer(FULL_TOKEN))[0] == 200
-            return "runs no relay (10.64.5.0/24 beyond c)" in details.inner_text()
+            assert gateway.call("PUT", "/v1/gate", {"trouble": "the kernel has no ifb"})[0] == 200
+            return "shapes no household, because the kernel has no ifb" in details.inner_text()
 
         wait_for(is_shown)
-        expect(details).to_contain_text("its gate is not running", timeout=20_000)
-        expect(details).to_contain_text("1 gate to look at")
+        expect(details).not_to_contain_text("shapes no household", timeout=20_000)
+        expect(details).to_contain_text("its gate is not running")
+        expect(details).to_contain_text("3 gates to look at")

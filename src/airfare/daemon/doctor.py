@@ -262,10 +262,12 @@ def _shaping(config: Config, status: RelayStatus) -> Iterator[Finding]:
 
 def _households(status: RelayStatus) -> Iterator[Finding]:
     if gate := status.gate:
-        mend = (
-            "They have a fair share of what grants leave, but no plans. See docs/gate.md, under When something fails."
-        )
-        level, mend = (Level.WARN, mend) if gate.running else (Level.FAIL, "systemctl restart airfare-gate")
+        if not gate.running:
+            level, mend = Level.FAIL, "systemctl restart airfare-gate"
+        elif gate.report.trouble:
+            level, mend = Level.WARN, "No plan holds meanwhile. See docs/gate.md, under What it needs."
+        else:
+            level, mend = Level.WARN, "`airfare radios` tries each radio and says why it fails. See docs/radios.md."
         yield from (Finding(level, "gate", fact, mend) for fact in gate.troubles())
 
 
