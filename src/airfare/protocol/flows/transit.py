@@ -522,7 +522,8 @@ class Transit:
 
     def _send_ask(self, flow: Flow, wiring: Wiring, target: Peer) -> None:
         if (ask := flow.onward_ask(wiring.slot, wiring.serial)) != wiring.ask:
-            target.lane(Topic.FLOWS).feed.put(ask, ask_urgency(wiring.ask, ask, flow))
+            urgency = ask_urgency(wiring.ask, ask, flow, has_company=len(self._flows) > 1)
+            target.lane(Topic.FLOWS).feed.put(ask, urgency)
             wiring.ask = ask
 
     def _output_thinning(self, flow: Flow, wiring: Wiring, layers: int | None) -> None:

@@ -21,7 +21,8 @@ def offer_urgency(old: Offer | None, new: Offer, flow: Flow) -> Urgency:
     return Urgency.LAZY
 
 
-def ask_urgency(old: Ask | None, new: Ask, flow: Flow) -> Urgency:
+def ask_urgency(old: Ask | None, new: Ask, flow: Flow, *, has_company: bool) -> Urgency:
+    """`has_company` says whether the relay carries other flows."""
     if old is None or new.obstacle != old.obstacle:
         return Urgency.PROMPT
     was, now = old.wish, new.wish
@@ -29,7 +30,7 @@ def ask_urgency(old: Ask | None, new: Ask, flow: Flow) -> Urgency:
         return Urgency.URGENT  # That refusal came too late, and a preemption waits for this news.
     is_admitted = was.standing < Standing.ADMITTED <= now.standing
     if flow.contact_is_further:
-        if is_admitted:
+        if is_admitted and has_company:
             return Urgency.PROMPT  # Refusals of other starts wait for this.
         is_idle = now.standing is Standing.APPLYING or not now.layers
         if is_idle and old.promise and (not new.promise or new.version != old.version):
