@@ -5,7 +5,8 @@ start gets only the airtime that the seats leave. It therefore never evicts a st
 stream that is about to resume.
 
 Every steward orders its queue in the same way, so two starts cannot each keep what the other waits for. A start that
-waits in another zone takes no room here, because it would block others with airtime that it cannot use.
+waits in another zone takes no room here, because it would block others with airtime that it cannot use. When it
+comes back, it does not displace a start that is under way, since the news would unsettle every zone on both paths.
 """
 
 import math
@@ -17,6 +18,7 @@ from airfare.protocol.allocation.books import NOTHING, Group, Link, Path, Route,
 from airfare.protocol.allocation.commit import by_group, overlap
 from airfare.protocol.allocation.constants import (
     ADMIT_LIMIT,
+    LONG_WAIT_S,
     QUEUE_S,
     REFUSE_LIMIT,
     RESUME_LIMIT,
@@ -53,6 +55,7 @@ class Queue:
         self._now, self._contested, self._clearance, self._is_current = now, contested, clearance, is_current
         self._ahead: dict[Group, float] = defaultdict(float)  # the base load of the starts that have been let through
         self._holding: dict[Group, float] = defaultdict(float)  # of the others that may yet be admitted
+        self._behind: dict[Group, float] = defaultdict(float)  # of later ones that are under way
         self._uncleared_since: dict[Route, float] = {}  # A start has waited as long as those ahead of it on its route.
 
     @cached_property
@@ -70,14 +73,26 @@ class Queue:
             if path.facts.held:
                 for group, airtime in needs[path].items():
                     self._holding[group] += airtime
+        under_way = {path for path in queue if _is_under_way(path, self._now) and self._judge_one(path, needs[path])}
+        self._behind, self._ahead = self._ahead, defaultdict(float)
         for path in queue:
-            breathe()
-            path.obstacle, path.blocked_in = self._obstacle(path, needs[path]) if path.asks else (Obstacle.NONE, None)
-            is_ready = path.asks and (path.facts.is_whole or path.facts.held > 0) and not path.facts.obstacle_elsewhere
-            is_next = is_ready and not path.obstacle
-            path.has_turn = is_next and self._take_turn(path, needs[path])
-            if is_next and not path.has_turn and _may_use_an_old_permit(path):
-                path.obstacle = Obstacle.QUEUED  # Only an obstacle keeps its home from admitting it.
+            if path not in under_way:
+                self._judge_one(path, needs[path])
+                continue
+            for group, airtime in needs[path].items():
+                self._ahead[group] += airtime
+                self._behind[group] -= airtime
+
+    def _judge_one(self, path: Path, need: dict[Group, float]) -> bool:
+        """Returns whether it has been let through, with or without a turn."""
+        breathe()
+        path.obstacle, path.blocked_in = self._obstacle(path, need) if path.asks else (Obstacle.NONE, None)
+        is_ready = path.asks and (path.facts.is_whole or path.facts.held > 0) and not path.facts.obstacle_elsewhere
+        is_next = is_ready and not path.obstacle
+        path.has_turn = is_next and self._take_turn(path, need)
+        if is_next and not path.has_turn and _may_use_an_old_permit(path):
+            path.obstacle = Obstacle.QUEUED  # Only an obstacle keeps its home from admitting it.
+        return is_next
 
     def _need(self, path: Path) -> dict[Group, float]:
         """Returns the airtime of its base layer. A stream that moves, or is revised, needs only what it adds."""
@@ -146,8 +161,8 @@ class Queue:
     def _count_vacated_seats(self, group: Group) -> float:
         """Returns how much fuller of admitted streams the group can have been a moment ago.
 
-        A start takes effect at any moment before its answer. So all the streams that had been asked for when the first
-        of them ended count as admitted at once.
+        A start takes effect at any moment before its answer. So all the streams that had been asked for when one of
+        them ended count as admitted at once.
         """
         paths, since = paths_in([group]), self._now - VACATED_S
         seated = {path.facts.terms.stream for path in paths if path.facts.standing >= Standing.ADMITTED}
@@ -159,18 +174,31 @@ class Queue:
         ]
         if not vacancies:
             return 0
-        then = min([vacancy.left_at for _, vacancy in vacancies]) - STOP_LAG_S
-        gone = sum([vacancy.kbps * link.cost for link, vacancy in vacancies if vacancy.asked_at <= then])
-        later = {path.stream: None for path in paths if path.born_at > then}
-        seats = [(link, sums.certain) for each in later for link, sums in each.counted.items() if group in link.groups]
-        return max(gone - sum([kbps * link.cost for link, kbps in seats]), 0)
+        changes = []  # when the group's load changed, whether it fell, and by how much
+        for link, vacancy in vacancies:
+            if vacancy.asked_at <= (ended_at := vacancy.left_at - STOP_LAG_S):
+                seat = vacancy.kbps * link.cost
+                changes += [(vacancy.asked_at, False, seat), (ended_at, True, -seat)]
+        first_end = min([vacancy.left_at for _, vacancy in vacancies]) - STOP_LAG_S
+        by_age = sorted(paths, key=lambda path: path.asked_at)
+        load = most = 0.0  # against the present load
+        for stream, asked_at in {path.stream: path.asked_at for path in by_age if path.asked_at > first_end}.items():
+            seat = sum([sums.certain * link.cost for link, sums in stream.counted.items() if group in link.groups])
+            load -= seat
+            changes.append((asked_at, False, seat))
+        for _, is_an_end, change in sorted(changes):
+            if is_an_end:
+                most = max(most, load)
+            load += change
+        return most
 
     def _take_turn(self, path: Path, need: dict[Group, float]) -> bool:
         """Whether it may have a reservation. Even a start that is refused here may be admitted while it holds one."""
         for group, airtime in need.items():
             self._ahead[group] += airtime
             self._holding[group] -= airtime if path.facts.held else 0
-        loads = (self._taken(path, group) + self._ahead[group] + self._holding[group] for group in need)
+        others = self._ahead, self._holding, self._behind
+        loads = (self._taken(path, group) + sum(each[group] for each in others) for group in need)
         is_moving = path.facts.reserved > 0 and not path.facts.terms.may_be_turned_down
         return is_moving or all(load <= MAX_LOAD for load in loads)
 
@@ -180,6 +208,16 @@ class Queue:
         own = [link for link in path.route.links if link.kbps and not counted[link].certain and counted[link].seats]
         own_load = sum([counted[link].seats / link.kbps for link in own if group in link.groups])
         return group.load.seats - own_load - self._spare_seats(group)
+
+
+def _is_under_way(path: Path, now: float) -> bool:
+    """Whether a start that has waited long holds a reservation here, and no zone has an obstacle for it.
+
+    A burst of fresh starts is worked off sooner in its plain order. See journal/a-queue-ordered-by-route.md.
+    """
+    facts = path.facts
+    has_waited = bool(facts.terms.waited_s) or now >= path.asked_at + LONG_WAIT_S
+    return has_waited and facts.held > 0 and not path.obstacle and not facts.obstacle_elsewhere
 
 
 def _may_use_an_old_permit(path: Path) -> bool:

@@ -106,7 +106,10 @@ class Link:
         return self.readings.firm(now, self.stirred_at)
 
     def vacate(self, stream: tuple[str, str], vacancy: Vacancy) -> None:
+        """A stream's claims can come and go once more as it ends, which must not erase the seat that it had."""
         vacated, too_old = self.vacated, vacancy.left_at - VACATED_S
+        if (known := vacated.get(stream)) and known.left_at > too_old and known.asked_at < vacancy.asked_at:
+            return
         for each in [stream, *takewhile(lambda each: vacated[each].left_at <= too_old, vacated)]:
             vacated.pop(each, None)
         vacated[stream] = vacancy
@@ -204,10 +207,10 @@ class Path:
     """A path's facts, and what has been decided about it."""
 
     __slots__ = (
-        "_highest_path_price", "advised", "blocked_in", "born_at", "cause", "ceiling", "curve", "declined_at", "facts",
-        "has_queued", "has_turn", "highest_price", "is_inherited", "is_pinned", "is_planned", "is_superseded", "kept",
-        "limit", "obstacle", "preemptions", "proposed", "radio_limit", "rank", "route", "ruling", "scouts", "stream",
-        "target", "thin_to", "tolls", "uncleared_since", "waits_since",
+        "_highest_path_price", "advised", "asked_at", "blocked_in", "born_at", "cause", "ceiling", "curve",
+        "declined_at", "facts", "has_queued", "has_turn", "highest_price", "is_inherited", "is_pinned", "is_planned",
+        "is_superseded", "kept", "limit", "obstacle", "preemptions", "proposed", "radio_limit", "rank", "route",
+        "ruling", "scouts", "stream", "target", "thin_to", "tolls", "uncleared_since", "waits_since",
     )  # fmt: skip
 
     def __init__(self, facts: PathFacts, stream: Stream, route: Route, now: float) -> None:
@@ -233,6 +236,7 @@ class Path:
         self.is_inherited = False  # whether it has just come from an earlier steward, whose search may stand
         self.scouts = False  # whether this start may cost nobody a layer yet, since another zone may refuse it
         self.has_queued = False
+        self.asked_at = now  # when this steward first heard of its flow, under any stamps
         self.has_turn = False  # whether admission lets this start reserve
         self.is_superseded = False  # a later path of its stream shows that it is owed no seat
         self.preemptions = 0
@@ -295,6 +299,7 @@ class Path:
     def take_over_from(self, part: Path) -> None:
         """New stamps put a flow in the books anew. It must keep its price, or its sender would give up layers."""
         self.highest_price = min(self.highest_price, part.highest_price)
+        self.asked_at = min(self.asked_at, part.asked_at)
 
     def forget_search(self) -> None:
         self.tolls, self.proposed = (), 0

@@ -101,7 +101,7 @@ class Zone:
         for link in stream.recount():
             self._unweighed[link] = None
             if before.get(link, NOTHING).certain and not stream.counted.get(link, NOTHING).certain:
-                vacancy = Vacancy(path.born_at, min(stream.unheard_since, now), before[link].certain)
+                vacancy = Vacancy(path.asked_at, min(stream.unheard_since, now), before[link].certain)
                 link.vacate(path.facts.terms.stream, vacancy)
 
     def _note_news_of(self, stream: Stream) -> None:
