@@ -103,6 +103,19 @@ A gate sees a whole village as one link, and counts a queue only if every househ
 5. **Two gates filled one queue for good,** because each took a full queue's flat delay for a longer route. A flat delay now ends a trial only if the limit really held the senders back.
 6. **The first benchmark had one download for five players.** Bytes are conserved, so 1.1 times the video then costs over a third of the downloads. I changed it to one or two downloads in each sector before any seed below was drawn. The two dry targets still exclude each other on most seeds: they need the downloads to have at least 0.4 times the video's bytes, and leave a narrow window even then.
 
+## Calls beside oversold minimums
+
+Two households had minimums of 12 Mbps on a sector of 14.8, beside a third download and a call of 0.9 Mbps. Each row is one run in a real kernel.
+
+| the calls' class is sure of | loss when dry | loss in a fade to 8 Mbps |
+|---|---|---|
+| its share by weights that minimums have raised | 19% | 81% |
+| its share as if no plan had a minimum | 19% | 82% |
+| that, and 300 kbps in place of 0.2 before the call is noticed | 0% | 0% |
+
+The second rule gained nothing alone. HTB charges borrowed bytes at the class's own rate, up to a debt of 60 s, and a new rate forgives none of it. So no call had its guarantee in its first minute. The tables under "Results" were measured before this change.
+A modest TCP household is still squeezed. Its demand shows only once it has been given an equal share, and giving that to all would empty the minimums.
+
 ## How the gate's queue and the relay's fit together
 
 A packet passes through the gate's queue, then the relay's, and then any of the operator's. The gate stays 0.3% under the pace that its relay reports, so the second queue stays empty.
@@ -126,6 +139,6 @@ Only the last was built. Its tests use a TBF in place of CAKE, which the tests' 
 
 ## What remains
 
-1. Add classes faster, or need fewer. Thousands of households that begin at once wait for a minute or more.
+1. Add classes faster, or need fewer. Thousands of households that begin at once wait for a minute or more. With 3,000, 35% of all processor samples were in the kernel's `tc_ctl_tclass`, nearly all in walks of every class (`htb_walk`) and of a list in `flow_indr_dev_setup_offload`. Python's interpreter loop had 10%.
 2. Cut an unstated upward link sooner at an upload's start.
 3. Give a relay with no file its households' lanes by tc too. There the operator's firewall can still put them in one queue.

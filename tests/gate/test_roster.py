@@ -6,6 +6,7 @@ import pytest
 
 from airfare.gate import roster as roster_module
 from airfare.gate.classifier import STRANGER
+from airfare.gate.gate import TICK_S
 from airfare.gate.nodes import Hop
 from airfare.gate.roster import FORGET_S, STRANGERS_AT_ONCE, Roster, Route
 from airfare.gate.settings import GateSettings, Pool
@@ -54,6 +55,15 @@ def test_forged_addresses_replace_only_idle_households_and_shut_no_newcomer_out(
         assert len(village.prefixes.keys() - before) == STRANGERS_AT_ONCE and len(village.tree.households) <= 50
     village.see("10.64.0.2")
     assert all(village.prefixes[each] != STRANGER for each in ("10.64.0.1/32", "10.64.0.2/32", *FARM.prefixes))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kernel adds classes slowly, so the gate does too")
+def test_3000_households_that_all_draw_at_once_have_classes_within_two_seconds():
+    """A real kernel makes them wait far longer, and holds up every other test's network meanwhile."""
+    village, addresses = Village(), [f"10.64.{n >> 8}.{n & 255}" for n in range(3000)]
+    for _ in range(round(2 / TICK_S)):
+        village.see(*(each for each in addresses if f"{each}/32" not in village.prefixes))
+    assert len(village.tree.households) > 3000
 
 
 @pytest.mark.parametrize("is_lazy", [False, True])

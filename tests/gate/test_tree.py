@@ -7,6 +7,7 @@ from statistics import fmean
 import pytest
 from msgspec.structs import replace
 
+from airfare.gate.gate import STEP_S
 from airfare.gate.learning import MOST_QUIET, MOST_ROUNDS, ROUND_S
 from airfare.gate.numbers import Part, household_class
 from airfare.gate.reports import report_of
@@ -220,6 +221,52 @@ def test_a_household_gets_its_minimum_of_a_full_link_or_a_part_in_proportion(min
     towers.run(5)
     assert [got_kbps([home]) / 1045 for home in homes] == pytest.approx(expected, rel=0.15)
     assert got_kbps(others) > 0.07 * FULL_KBPS
+
+
+def oversold(**plan):
+    """Two households have minimums of 16 Mbps on a sector of 20. A third has none, and a fourth is returned."""
+    towers = Towers(StatedLink("north", mbps=20))
+    towers.add("north", 2, minimum_kbps=16_000), towers.add("north")
+    return towers, towers.add("north", **plan)[0]
+
+
+@pytest.mark.parametrize("real_kbps", [21_000, 8000], ids=["dry", "in a fade"])
+def test_a_call_is_sure_of_an_equal_share_whatever_minimums_others_have(real_kbps):
+    towers, caller = oversold(kbps=1200, calls=True)
+    warm(towers).airs["north"][0].kbps = real_kbps
+    towers.run(20)
+    household = towers.household(caller)
+    assert 1200 < towers.tree.classes[0][household_class(household.number, Part.CALLS)].kbps < 1.1 * real_kbps / 4
+    assert not household.shares[0].is_tunnelling
+
+
+@pytest.mark.parametrize("kbps", [0, math.inf], ids=["idle", "downloading"])
+def test_a_new_call_runs_up_little_debt_before_the_gate_notices_it(kbps):
+    """HTB charges a class the time that even borrowed bytes take at its rate, and a higher rate forgives none of it."""
+    towers, home = oversold(kbps=kbps)
+    warm(towers).run(5)
+    calls = towers.tree.classes[0][household_class(towers.household(home).number, Part.CALLS)]
+    assert STEP_S * 1000 / calls.kbps < 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="minimums come before others' equal shares of TCP")
+def test_a_household_that_wants_less_than_an_equal_share_gets_it_whatever_minimums_others_have():
+    towers, modest = oversold(kbps=3000)
+    warm(towers).run(20)
+    towers.run(5)
+    assert got_kbps([modest]) > 0.95 * 3000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gate does not know which sector it is on")
+def test_a_download_that_is_missing_from_the_files_takes_no_more_than_its_share_of_a_sector():
+    towers = Towers(*HILL)
+    listed, _ = towers.add("north", 3), towers.add("south", 2, 1000)
+    [stranger] = towers.add("north", places=False)
+    stranger.listed = replace(stranger.listed, link=None)
+    towers.reload()
+    warm(towers).run(20)
+    towers.run(10)
+    assert got_kbps([stranger]) < 1.25 * got_kbps(listed) / 3
 
 
 def test_a_radios_figure_holds_at_once_and_learning_goes_on_beneath_it_until_it_expires():

@@ -46,6 +46,7 @@ class Home:
     answers: bool = True
     slows_down: bool = True  # when it loses packets
     trickles: bool = False  # It counts as busy even while it wants nothing, which is quicker to simulate.
+    calls: bool = False  # It is sent UDP, which is counted as it is offered.
     window_kbps: list[float] = field(default_factory=lambda: [2000, 2000])
     got_kbps: tuple[list[float], list[float]] = field(default_factory=lambda: ([], []))
 
@@ -66,14 +67,14 @@ class Towers:
         self._has_timestamps, self._jitter_s, self._shapes = has_timestamps, jitter_s, shapes
         self._draw, self.detour_s = random.Random(1), 0.0
 
-    def add(self, link, number=1, kbps=math.inf, up_kbps=0, places=True, **plan):
+    def add(self, link, number=1, kbps=math.inf, up_kbps=0, places=True, calls=False, **plan):
         """Returns the new homes."""
         added = []
         for _ in range(number):
             address = ip_address("10.64.0.1") + len(self.homes)
             airs = tuple([self.airs[each.name][way] for each in self.stated.way(link)] for way in range(2))
             added.append(Home(ListedHousehold("", (f"{address}/32",), link=link, **plan), airs, [kbps, up_kbps]))
-            self.homes[address] = added[-1]
+            self.homes[address], added[-1].calls = added[-1], calls
         if places:
             self.reload()
         return added
@@ -125,6 +126,9 @@ class Towers:
             home.got_kbps[way].append(kbps)
             home.window_kbps[way] = min(1.08 * home.window_kbps[way], 2 * sent[home, way] + 200)
             self._count(self.household(home), way, 125 * TICK_S * (kbps if way else sent[home, way]))
+            if home.calls:
+                words = self.counters.households[self.household(home).number]
+                words[3 * way], words[3 * way + 1] = 0, words[3 * way + 1] + 125 * TICK_S * home.wanted_kbps[way]
 
     def _let_through(self, way):
         """As HTB does: all rise in proportion to their turns, until one of their classes is at its ceiling."""

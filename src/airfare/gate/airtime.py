@@ -182,7 +182,10 @@ def weigh(household: Household, direction: Direction, minimum_kbps: float) -> No
             held_to_kbps = min(held_to_kbps, max(own_kbps, left_kbps, minimum_kbps))
     least_weight = min(minimum_kbps, HEADROOM * share.use_kbps) / share.group.equal_kbps if share.is_busy else 0
     share.least_weight = min(_rounded_up(least_weight), WEIGHTS[1]) if least_weight > WEIGHTS[0] else 0
-    share.weight = max(weight if weight == household.listed.weight else _rounded_up(weight), share.least_weight)
+    weight = weight if weight == household.listed.weight else _rounded_up(weight)
+    share.weight = max(weight, share.least_weight)
+    is_booked = household.booked_kbps and direction is Direction.DOWN  # Not even calls may take a meeting's room.
+    share.added_weight = 0 if is_booked else share.weight - weight
     share.held_to_kbps = stepped(held_to_kbps, CEILING_STEP) if held_to_kbps < math.inf else math.inf
 
 

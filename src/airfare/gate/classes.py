@@ -41,7 +41,7 @@ class Terms(NamedTuple):
     ceiling_kbps: float
     weight: float
     turn_share: float = FRESH_TURNS  # of its bulk traffic
-    calls_kbps: float = LEAST_KBPS
+    calls_kbps: float = VOICE_KBPS  # At less, a new call would run up a debt that HTB collects for up to a minute.
     queue_packets: int = 2 * LEAST_QUEUE_PACKETS
     bulk_kbps: float = UNLIMITED_KBPS
 
@@ -66,7 +66,7 @@ def terms_of(share: Share) -> Terms:
     idle = Terms(share.number, group.number, ceiling_kbps, share.weight)
     if not share.is_busy:
         return idle
-    turn_share, calls_kbps = 1.0, LEAST_KBPS
+    turn_share, calls_kbps = 1.0, idle.calls_kbps
     equal_kbps = min(share.weight * group.equal_kbps, ceiling_kbps, UNLIMITED_KBPS)
     if share.is_download and group.film_kbps < math.inf:
         turn_share = max(group.download_kbps / group.film_kbps, share.least_weight / share.weight)
@@ -76,7 +76,7 @@ def terms_of(share: Share) -> Terms:
         calls_kbps = stepped(min(equal_kbps / 2, VOICE_KBPS), RATE_STEP)
     elif share.calls_kbps >= BUSY_KBPS:  # They have a turn of their own, so the household's other turn is shorter.
         turn_share *= 1 - min(share.calls_kbps / max(equal_kbps, share.use_kbps), 1)
-        calls_kbps = stepped(equal_kbps, RATE_STEP)
+        calls_kbps = stepped(min(share.plain_kbps, ceiling_kbps, UNLIMITED_KBPS), RATE_STEP)
     least = 1 if turn_share > 1 else 0.5  # TCP's first windows need room.
     packets = stepped(max(share.use_kbps * 125 * QUEUE_S / FRAME_BYTES / LEAST_QUEUE_PACKETS, least), 2)
     queue_packets = min(round(2 * packets * LEAST_QUEUE_PACKETS), MOST_QUEUE_PACKETS)
@@ -89,10 +89,11 @@ def household_classes(terms: Terms) -> dict[int, HtbClass]:
     turn_bytes, queue = terms.weight * TURN_BYTES, FairQueue(FLOWS, MOST_QUEUE_PACKETS, Fifo(terms.queue_packets))
     slow_packets = stepped(terms.bulk_kbps * 125 * LONGEST_QUEUE_S / FRAME_BYTES, 2)
     bulk_queue = FairQueue(FLOWS, MOST_QUEUE_PACKETS, Fifo(min(max(round(slow_packets), 4), terms.queue_packets)))
+    calls_kbps = min(terms.calls_kbps, terms.ceiling_kbps)
     return {
         whole: _class(link_class(terms.group), LEAST_KBPS, min(terms.ceiling_kbps, UNLIMITED_KBPS)),
         bulk: _class(whole, LEAST_KBPS, terms.bulk_kbps, terms.turn_share * turn_bytes, bulk_queue),
-        calls: _class(whole, terms.calls_kbps, UNLIMITED_KBPS, turn_bytes, queue, CALL_BURST_S),
+        calls: _class(whole, calls_kbps, UNLIMITED_KBPS, turn_bytes, queue, CALL_BURST_S),
     }
 
 

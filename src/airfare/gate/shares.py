@@ -45,9 +45,11 @@ class Group:
     film_kbps: float = math.inf
     download_kbps: float = math.inf
     equal_kbps: float = math.inf
+    plain_kbps: float = math.inf  # an equal share if no plan had a minimum
     load: Load = field(default_factory=Load)
     all_streams_kbps: float = 0
     weights: float = 0  # of the busy households
+    plain_weights: float = 0
     busy: int = 0  # how many they are
     _capacities: deque[float] = field(default_factory=lambda: deque(maxlen=SETTLED_STEPS))
 
@@ -75,9 +77,11 @@ class Group:
         self.capacity.households = max(self.weights, 1)
         self.path_price = self.price = curves.next_price(self.price, self.load, left_kbps, rounds)
         self.equal_kbps = max(self._capacities) / max(self.weights, 1)
+        self.plain_kbps = max(self._capacities) / max(self.plain_weights, 1)
         if parent := self.parent:
             self.path_price += self.cost * parent.path_price
             self.equal_kbps = min(self.equal_kbps, parent.equal_kbps / self.cost)
+            self.plain_kbps = min(self.plain_kbps, parent.plain_kbps / self.cost)
         self.film_kbps, self.download_kbps = curves.film_kbps(self.path_price), curves.download_kbps(self.path_price)
 
 
@@ -90,6 +94,7 @@ class Share:
     weight: float = 1
     ceiling_kbps: float = math.inf
     least_weight: float = 0  # for its minimum rate, even as a download
+    added_weight: float = 0  # the part of its weight that only its plan's minimum gives it
     held_to_kbps: float = math.inf  # if its weight calls for less than the shortest turn
     use_kbps: float = 0
     latest_kbps: float = 0  # in the last step alone
@@ -119,6 +124,11 @@ class Share:
         return min(self.weight * (group.download_kbps if self.is_download else group.film_kbps), self.most_kbps)
 
     @property
+    def plain_kbps(self) -> float:
+        """Its calls are sure of this, so that other households' minimums cannot starve them."""
+        return (self.weight - self.added_weight) * self.group.plain_kbps
+
+    @property
     def most_kbps(self) -> float:
         """By its plan, and by the prices of other relays."""
         return min(self.ceiling_kbps, self.quoted_download_kbps if self.is_download else self.quoted_kbps)
@@ -137,7 +147,8 @@ class Share:
 
     def note_tunnel(self, bulk_kbps: float) -> None:
         """A household that sends only UDP, and a whole share of it, has a free class for the large packets."""
-        equal_kbps = min(self.weight * min(self.group.equal_kbps, self.quoted.equal_kbps), self.most_kbps)
+        own_kbps = max(self.weight * self.group.equal_kbps, self.plain_kbps)
+        equal_kbps = min(own_kbps, self.weight * self.quoted.equal_kbps, self.most_kbps)
         least = TUNNEL_ENDS if self.is_tunnelling else TUNNEL_BEGINS
         self.is_tunnelling = bulk_kbps < BULK_IN_A_TUNNEL * self.calls_kbps and self.calls_kbps > least * equal_kbps
 
@@ -152,7 +163,7 @@ def reprice(groups: list[Group], busy: Iterable[Share], curves: Curves, seconds:
 def measure(groups: list[Group], busy: Iterable[Share]) -> None:
     """A group's load is what its households use within their shares. Beyond those, they only fill what is left."""
     for group in groups:
-        group.load, group.weights, group.busy = Load(), 0, 0
+        group.load, group.weights, group.plain_weights, group.busy = Load(), 0, 0, 0
         group.all_streams_kbps = group.streams_kbps
     for share in busy:
         load, kbps, wanted_kbps = share.group.load, share.kbps, share.use_kbps * (HEADROOM if share.is_download else 1)
@@ -161,6 +172,7 @@ def measure(groups: list[Group], busy: Iterable[Share]) -> None:
             load.held_kbps += kbps
             load.paid += kbps * share.group.path_price
         share.group.weights += share.weight
+        share.group.plain_weights += share.weight - share.added_weight
         share.group.busy += 1
     for group in reversed(groups):
         if parent := group.parent:
@@ -169,4 +181,5 @@ def measure(groups: list[Group], busy: Iterable[Share]) -> None:
             parent.load.paid += group.load.paid
             parent.all_streams_kbps += group.cost * group.all_streams_kbps
             parent.weights += group.weights
+            parent.plain_weights += group.plain_weights
             parent.busy += group.busy
