@@ -139,7 +139,8 @@ def _worst_spell_words(link: Series, since: float, seconds: float, *, upward: bo
     spell = link.spell_around(worst, lambda each: is_full(each) and has_faded(each) == has_faded(worst))
     if has_faded(worst):
         faded_kbps = median(use(each).limit_kbps or 0 for each in spell)
-        state = f"had faded from {rate_words(usual_kbps)} to {rate_words(faded_kbps)}"
+        # A period's figure is a mean, so even the best can be under what the link usually has.
+        state = f"had faded to {rate_words(faded_kbps)}, from at least {rate_words(usual_kbps)}"
     else:
         state = f"carried {rate_words(median(map(kbps, spell)))}" + " for those that it held back" * (not usual_kbps)
     return f"{span_words(spell[0].at, spell[-1].at + link.span_s)}, when it {state}"
