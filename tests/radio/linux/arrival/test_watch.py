@@ -298,6 +298,19 @@ def test_a_stream_runs_on_when_a_firewall_begins_to_reject_pings_to_its_viewer_a
     (row := Row(roofs, "Abc")).play(story)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+def test_a_stream_whose_viewer_replies_runs_on_when_a_firewall_begins_to_reject_all_but_its_packets(roofs):
+    async def story():
+        replying = asyncio.create_task(row.keep_replying())
+        await row.is_never_lost(4)
+        rule = f"ip daddr 10.64.0.0/16 th dport != {PORT} reject with icmp host-unreachable"
+        wall(roofs["b"].namespace, "forward priority 0", rule)
+        await row.is_never_lost(14)
+        replying.cancel()
+
+    (row := Row(roofs, "Abc")).play(story)
+
+
 def test_a_stream_stalls_while_a_router_in_its_tail_has_a_route_of_the_type_unreachable(roofs):
     """That gives the same error as the firewall above."""
 
