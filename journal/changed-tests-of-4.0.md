@@ -65,11 +65,11 @@ But in the lab a partition ends the interference too, so the start fits, and the
 
 # The changes since `304b185f`
 
-This part is model-reviewed too, by a model that wrote none of these changes. It read the whole difference, and the later changes to tests that are new since then. The last commit reviewed is `e076ea99`.
+This part is model-reviewed too, by a model that wrote none of these changes. It read the whole difference, and the later changes to tests that are new since then. The last commit reviewed is `0cab5c60`.
 It ran the old versions of twelve simulated test files on the new code, where 58 of 428 cases failed. Four of those were expected failures that now pass, one was an unchanged test (a flood of starts), and the rest are in the rows below. It also ran three old tests of the gate on real packets.
 
-No fault test that passed has been marked as an expected failure. The four new expected failures of the protocol also fail at `304b185f`.
-Some changes were landed although unchanged fault tests then failed, such as the saved run 304600116. Those tests were left as they were.
+No fault test that passed has been marked as an expected failure, but rows 5 and 8 come to the same for two tests of the gate. Six of the protocol's seven new expected failures also fail at `304b185f`. The seventh compares how often two streams stall in a pause, which both always did then. Those of real packets and of the origin were not run there.
+Some changes were landed although unchanged fault tests then failed, such as the saved run 304600116. No limit or seed of those was changed, and that run passes again.
 
 ## Looser since then
 
@@ -79,7 +79,7 @@ Some changes were landed although unchanged fault tests then failed, such as the
 | 2. A start whose `ok` was lost in a crash: `test_recovery.py`, `test_forgotten_seats.py`, the runs of `outside/` that interrupt a start, and a new excuse in `air._contends` | It may now preempt a lower rank, even if its sender has gone. Tests that forbade that were deleted, or give it a lower rank. The promise that a start evicts nobody has an exception. | **About 35 cases fail.** A running stream is preempted for a start that nobody may want. | Left. [No design can tell that history](the-ledgers-last-wrong-answers.md) from one with a confirmed start, which used to lose its rank. The new rule is checked exactly. |
 | 3. A neighbour that is new to the home: `ledger/test_waits.py`, and an excuse in `verify/ledger/world.py` | After a power cut, a home may wait beside such a neighbour alone. | **It fails.** The start waits until an old neighbour is back. | Left, since the wait replaces a lost stream. The excuse also covered any replaced disk of the home, and now needs a second bad disk. |
 | 4. A cap and a revision that conflict: `Judge.yields` | An earlier one may give way to a later one. With more bad disks than the bounds allow, that can be a confirmed cap. The promise of durability has that exception now. | In 2,600 stories the excuse was used 8 times. Twice it was for a confirmed cap, both beyond the bounds. | Left. Both cannot be in force, and the stream used to stall. |
-| 5. 3,000 households that are each held to a ceiling, in `gate/test_plans.py` | It has 500 now. Its author did not declare that. | Not run, since it holds the whole machine's network lock. **It hides a regression:** in another trial, 3,000 households were unshaped for over 45 s after the gate's start. | Partly mended. Idle households no longer delay busy ones, which a test with no kernel checks. That 3,000 busy ones can wait for over a minute is a known issue, with no test. |
+| 5. 3,000 households that are each held to a ceiling, in `gate/test_plans.py` | It has 500 now. Its author cut it after 3,000 got no classes within 60 s, and declared that only when asked. | Not run, since it holds the whole machine's network lock. **It hides a regression:** in another trial, 3,000 households were unshaped for over 45 s after the gate's start. | Partly mended. Idle households no longer delay busy ones, which a test with no kernel checks. That 3,000 busy ones can wait for over a minute is a known issue, whose expected failure has no kernel. So a test that passed has in effect become an expected failure. |
 | 6. The gate's memory under forged addresses | Three tests on real packets became one with no kernel and 50 numbers. Nothing checks the service's limit of 200 MB. | Not run, for the same reason. | Left. Its author measured 132 MB with all numbers in use. |
 | 7. Where a ceiling holds: `gate/test_plans.py` and `test_ceilings.py` | Two tests moved the file from the household's roof to the gateway. The gateway's own LAN must now be named. The promise is narrower. | **Both fail.** An upload with a ceiling of 4 Mbps runs at 19.7, with no warning. | Left, with its upgrade step. The promise and the manual still covered a roof, and were corrected. |
 | 8. Telling a download from a film, with `test_household.py` and `test_table.py` | They went with the gate's streams, but the feature stayed and had almost no test. An open bug lost its test and its known issue, and was not fixed. | **Two of six rhythms fail.** A film was known one request later, and a download that pauses every 12 s counts as a film. | Restored, and the first was then fixed. The second and the open bug are expected failures, with a known issue. |
@@ -99,6 +99,8 @@ Some changes were landed although unchanged fault tests then failed, such as the
 | `releases/test_wire_format.py` and `golden/4.0.0` | No released format changed. The wire of `304b185f` was never out, and fails two tests, so a mesh cannot mix that commit with this one. Its store is still tested. |
 | `gate/test_fail_open.py`, `test_evening.py`, `test_shares.py`, `test_firewall.py`, `test_complaints.py`, and `outside/gateway.py` | They wait for a class in place of a stream. Their speeds, times and losses are the same. The tests of base packets and shared air are unchanged. |
 | A flush of the firewall, in `gate/test_gate.py` | It stopped the relay, which frees all households by design. It now breaks the relay's `nft`, and checks that the rules stay away. |
+| `rules-in-the-kernel` | The operator's queue has a filter, without which the lab's air forwards none of its packets. Its author says that `304b185f` fails without it too. The checks are the same. |
+| `map/test_real_mesh.py` and `test_sinking_groups.py` | The first shows a gate's trouble in place of unmanaged households. The second has one more case. |
 | Weights in `gate/test_plans.py`, the bound in `test_ceilings.py`, and `test_tiers.py` | The limits are tighter. |
 | `soak/` | It also judges calls. A fault of a village's gate now hits the gateway's, and silences are added, so a seed's story is harder but not the same. |
 | `households-at-an-origin` | It failed at `304b185f`, for a wait that the manual describes. It now allows that wait. |
