@@ -256,7 +256,7 @@ An old image is no crash or restart, so the fourth promise is kept.
 
 ### Marks that are restored
 
-Again each was mended for its test's case, and the reviewer reproduced another. All but the last have a new expected failure.
+Again each was mended for its test's case, and the reviewer reproduced another. Each has a new expected failure.
 
 | item | what is left |
 | --- | --- |
@@ -269,11 +269,11 @@ Again each was mended for its test's case, and the reviewer reproduced another. 
 
 A confirmed cap can give way to a later revision that conflicts with it, but only after more bad disks than [the ledger's bounds](../docs/ledger.md#why-it-is-safe) allow. Both cannot be in force, and the promises say so.
 
-An overload that lasted 0.25 s too long in `fade-on-the-eighth-hop` has been listed with no mark since before the first review. It was seen once, like W11, and was not judged here.
+An overload that lasted 0.25 s too long in `fade-on-the-eighth-hop` has been listed with no mark since before the first review. [A later trial](trying-the-new-gate.md#the-runs-of-make-outside-that-failed) saw it twice more, each time with a pause of 1 s on the way. That looks like the proved limit of a relay that is paused while it holds the cut, but it was not traced.
 
 ### The 40 lines
 
-13 were fixed, 5 became a wait or a refusal, 2 are proved, and 1 tells nobody anything false. The other 19 are still marked, most of them for fewer cases. With one new line, 20 are marked. None of those describes the loss of a confirmed start, stop or cap.
+13 were fixed, 5 became a wait or a refusal, 2 are proved, and 1 tells nobody anything false. The other 19 are still marked, most of them for fewer cases. With four new lines, 23 are marked. None of those describes the loss of a confirmed start, stop or cap.
 
 ### All 51 items
 
@@ -335,7 +335,7 @@ An item counts as still Wrong if any part of it is. 16 are fixed, 13 are a wait 
 
 ### The later lines
 
-Ten of the 40 lines were not among the 51, and the last row is the new one. W7 had two lines.
+Ten of the 40 lines were not among the 51, and the last four rows are new. W7 had two lines.
 
 | line | state | note |
 | --- | --- | --- |
@@ -350,3 +350,6 @@ Ten of the 40 lines were not among the 51, and the last row is the new one. W7 h
 | Slow stewards' optimum | still Wrong | |
 | A firewall that rejects pings | still Wrong | Restored, if it rejects our UDP too. |
 | A dip at the end of a wait of ten minutes | still Wrong | It is newly listed, and older than these changes. |
+| A modest household beside oversold minimums | still Wrong | It breaks the promise of an equal share, which the owner requires. |
+| A household on the wrong link, or on none | still Wrong | The same, and its download is taken for a fade. |
+| A sector's fade behind a tower's relay | still Wrong | The gateway shows a capacity that the sector does not have. |
