@@ -11,7 +11,7 @@ Each row links to the entry that has its method and all its runs. A miss is bold
 | [A simulated evening's picture](the-ledgers-last-wrong-answers.md), one run | 0.98 | **0.973** |
 | [The same with 600 relays, before and after the deadlines for cuts](deadlines-for-cuts.md), which were mended afterwards | 0.98 | **0.973, 0.970** |
 | [A simulated storm's picture, before and after those deadlines](deadlines-for-cuts.md), two seeds | | 0.914, 0.933; 0.891, 0.920 |
-| [The 51 wrong answers of 3.0 that are still wrong](which-wrong-answers-no-design-avoids.md#all-51-items), at least in part. [The known issues](../docs/known-issues.md) have later ones too. | 0 | **16** |
+| [The 51 wrong answers of 3.0 that are still wrong](which-wrong-answers-no-design-avoids.md#all-51-items), at least in part; all the [known issues](../docs/known-issues.md) that are marked Wrong | 0 | **16; 23** |
 | [Wrong runs of chaos after those deadlines](deadlines-for-cuts.md#chaos-and-real-relays): usual ones; aimed at stewards | 0 | **3 of 1,800; 3 of 300** |
 | [The gate's dry video over a fixed tree's](households-pay-prices.md#the-benchmark), medians of nine seeds with Cubic and BBR | 1.1 | 1.13, **1.04** |
 | its video in a fade | 1.7 | 2.15, 1.85; **five runs of 18 miss** |
