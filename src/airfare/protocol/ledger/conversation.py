@@ -1,7 +1,7 @@
 """A home's side of its conversation with one run of one neighbour. `pipe` describes the messages."""
 
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from operator import attrgetter
 
 from airfare.protocol.encoding import encode
@@ -193,12 +193,6 @@ class Conversation:
 
 
 def _epoch_of(fact: Fact) -> int:
-    return max(_epochs_in(fact), default=0)
-
-
-def _epochs_in(fact: Fact) -> Iterator[int]:
-    match fact:
-        case Panel():
-            yield from (lineup.epoch for lineup in fact.lineups)
-        case Row():
-            yield from (stamp[0] for stamp in (fact.born, *fact.stamps))
+    if isinstance(fact, Row):
+        return max(fact.born, *fact.stamps)[0]
+    return max([lineup.epoch for lineup in fact.lineups], default=0) if isinstance(fact, Panel) else 0
