@@ -107,3 +107,7 @@ The wait breaks the requirement that after a power cut "every request is answere
 
 - A clone with the same disk image and MAC addresses takes the first box's own frames on any link that both reach. The route is then not whole, so `stalled` is true.
 - A box is switched on again within ten minutes of being replaced. Its neighbour sees the same as after a power cut in which a stray box of that name has booted first. There it must change boxes, or the streams that only the usual box can carry stay stalled. Here it should not. Each box has streams to lose, and the neighbour can give the name to only one.
+
+## A lost disk's refill is bound by the processor
+
+In `tests/protocol/test_a_long_evening.py`, the last stream resumed 10.0 to 10.5 s after a lost disk at some commits, and in time at their neighbours. A count of calls showed the gateway busy for the whole 10 s. A tenth of that went to two generators that found a row's latest epoch. Taking the maximum of its stamps gives the same answer, and the last stream resumes after 9.0 to 9.5 s. Most of the rest is reading the same rows from several replicas, and new starts are served before old streams resume.

@@ -46,6 +46,18 @@ def test_a_steady_household_that_wants_less_than_an_equal_share_keeps_a_whole_tu
     assert terms_of(modest).turn_share >= 1 and all(terms_of(each).turn_share < 0.6 for each in others)
 
 
+@pytest.mark.parametrize(("cut_kbps", "sure_kbps"), [(20_000, (16_000, 20_000)), (500, (4000, 5000))])
+def test_just_after_a_cut_a_call_keeps_its_rate_and_a_flood_cannot_overdraw_its_link(cut_kbps, sure_kbps):
+    """HTB would collect the debt from every household on the link, by sending nothing."""
+    group = Group(1, None, Capacity(140_000))
+    flooded = Share(0, group)
+    for capacity in Capacity(140_000), Capacity(cut_kbps):
+        group.capacity = capacity
+        flooded.note(STEP_S, 60_000, 60_000, is_steady=False)
+        reprice([group], [flooded], CURVES, STEP_S)
+    assert sure_kbps[0] <= terms_of(flooded).calls_kbps <= sure_kbps[1]
+
+
 def test_a_player_whose_segment_a_fade_has_drawn_out_is_no_download():
     group = Group(1, None, Capacity(10_000))
     player, reader = Share(1, group), Share(2, group)

@@ -25,7 +25,7 @@ BURST_S = 0.008
 CALL_BURST_S = 0.1  # for a key frame
 QUEUE_S, LEAST_QUEUE_PACKETS, MOST_QUEUE_PACKETS = 0.05, 48, 1536  # An offloaded packet can make 45 frames.
 LONGEST_QUEUE_S = 0.15  # under a ceiling from other relays' prices, which can be very low
-VOICE_KBPS = 300
+VOICE_KBPS, LARGEST_CALL_KBPS = 300, 5000
 FLOWS = 64
 LINK_LEVELS = 6  # HTB has eight, and a household takes two.
 RATE_STEP, TURN_STEP, LIMIT_STEP = 1.2, 1.1, 1.005  # Rounding to these spares most classes a change at most steps.
@@ -76,7 +76,9 @@ def terms_of(share: Share) -> Terms:
         calls_kbps = stepped(min(equal_kbps / 2, VOICE_KBPS), RATE_STEP)
     elif share.calls_kbps >= BUSY_KBPS:  # They have a turn of their own, so the household's other turn is shorter.
         turn_share *= 1 - min(share.calls_kbps / max(equal_kbps, share.use_kbps), 1)
-        calls_kbps = stepped(min(share.plain_kbps, ceiling_kbps, UNLIMITED_KBPS), RATE_STEP)
+        # After a cut, a flood at the old share would run up a debt that HTB collects from everybody on the link.
+        most_kbps = max(min(each.limit_kbps for each in group.path()), LARGEST_CALL_KBPS)
+        calls_kbps = stepped(min(share.plain_kbps, most_kbps, ceiling_kbps, UNLIMITED_KBPS), RATE_STEP)
     least = 1 if turn_share > 1 else 0.5  # TCP's first windows need room.
     packets = stepped(max(share.use_kbps * 125 * QUEUE_S / FRAME_BYTES / LEAST_QUEUE_PACKETS, least), 2)
     queue_packets = min(round(2 * packets * LEAST_QUEUE_PACKETS), MOST_QUEUE_PACKETS)
