@@ -136,6 +136,7 @@ Only the last was built. Its tests use a TBF in place of CAKE, which the tests' 
 - **Forged sources are not checked.** Newcomers are taken in at 400 a second at most, and replace idle households. With all numbers in use, the gate's tables take 132 MB.
 - **Classes for every listed household at the start were a mistake.** The kernel takes up to 4 ms for a class among 24,000, under its network lock. With 3,000 households, a gate shaped nobody for 45 s. Lists of over 300 now wait for traffic. A test that added 16,384 households stalled the whole machine, and was replaced by one with no kernel.
 - **A flood could black out a whole link after a cut.** Calls keep their share for four steps after a cut, and a flood of UDP counts as a call. Its class was sure of 97 Mbps under a link that had been cut to 3.9, so the link's class ran up a debt of 7.6 s, and sent nothing. The flood test of `tests/gate/test_plans.py` failed in 9 of 14 runs on busy cores, which had been put down to the cores. The kept rate is now at most the link's limit, or 5 Mbps if that is more, and 8 of 8 passed. Several floods at once, or one in a cut to well under 5 Mbps, can still run up a debt.
+- **The gate could learn a dead relay's leftover pace.** It forgets what it has learned when a relay on the path is missed, about 3 s after its death. That relay's kernel keeps its pace for up to 4 s, and in 3 of 24 runs the gate learned it again in between. The household then had 3 of 20 Mbps at 5 s. The gate now ignores delay for 2 s after the relay is missed, and none of 48 runs was slow.
 - **`ends_early` stays,** although the gate no longer uses it, since the API documents it.
 
 ## What remains

@@ -162,8 +162,9 @@ class Capacity:
         if self._spell:
             self._spell.before_kbps = within(self._spell.before_kbps)
 
-    def forget(self) -> None:
-        """For news that what it has learned no longer holds."""
+    def forget(self, deaf_until: float = -math.inf) -> None:
+        """For news that what it has learned no longer holds, and nor would anything learned before `deaf_until`."""
+        self._deaf_until = max(self._deaf_until, deaf_until)
         self.kbps = self.limit_kbps = self.most_kbps
         self._spell, self._for_streams = None, SteadyCapacity()
 

@@ -23,6 +23,7 @@ LEAST_SHARE = 0.25  # of an equal share, at any price
 STEP = 1.04  # A ceiling follows only changes above this, which spares most classes a change at most answers.
 ACKNOWLEDGING = 0.1  # A direction with less than this share of the other's rate has no claim to an equal share.
 RISEN = 1.5  # A path whose figures rise by this factor has come out of a fade.
+LEFTOVER_S = 2.0  # A dead relay's kernel can keep its pace for this long after the relay has been missed.
 YIELDING_S = 12.0  # for a new download to come down to its ceiling
 # On shared air the two curves are moved apart by these factors. A player uses only a part of the rate at which its
 # segments arrive, and a download there cannot make way packet by packet, as it does in a queue with turns.
@@ -71,7 +72,7 @@ class Quotes:
         """Returns the households for which `is_priced` has changed."""
         changed = []
         for household, quote in zip(households, quotes, strict=True):
-            _forget_learned(household, self._quotes.get(household, (now, quote))[1], quote)
+            _forget_learned(now, household, self._quotes.get(household, (now, quote))[1], quote)
             self._quotes[household], prefixes = (now, quote), household.listed.prefixes
             self._hold(household, quote)
             if (quote.is_whole and quote.down.shares_air) != (prefixes in self._priced):
@@ -117,11 +118,11 @@ def _yielded(share: Share) -> float:
     return min(share.download_s / YIELDING_S, 1)
 
 
-def _forget_learned(household: Household, old: Quote, new: Quote) -> None:
+def _forget_learned(now: float, household: Household, old: Quote, new: Quote) -> None:
     """What the gate has learned from pings may have been a relay's pace, which has now risen or is gone."""
     if old.is_whole and (not new.is_whole or RISEN * new.down.airtime < old.down.airtime):
         for group in (group for share in household.shares for group in share.group.path()):
-            group.capacity.forget()
+            group.capacity.forget(-math.inf if new.is_whole else now + LEFTOVER_S)
 
 
 def _followed(old_kbps: float, payload_kbps: float) -> float:
