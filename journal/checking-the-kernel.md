@@ -1,7 +1,7 @@
 # Checking the kernel exhaustively
 
 **The problem.** Of 16 one-line bugs that were planted in the safety code, 8 passed every test. Whole relays cannot be copied, so their
-interleavings could only be sampled. [docs/verification.md](../docs/verification.md) says what is checked now; this is how it came to fit.
+interleavings could only be sampled. [docs/lab.md](../docs/lab.md#verification) says what is checked now; this is how it came to fit.
 
 **Our own explorer, on the real functions.** TLA+ or SPIN would be far quicker, but they check a transcription, which drifts, and which a mutant
 does not touch. The explorer is under 100 lines. The price is 10,000 to 30,000 states a second on a core, so the work was in making states few.

@@ -2,7 +2,7 @@
 
 **The problem.** The rules by which stewards share the air were designed on paper. They allow a relay to leave any zone at any time without telling anyone, and they claim to need no clock.
 The first version passed most of the protocol's tests at once, but those tests seldom have two stewards on one channel. So the rules were attacked three times: on paper, in models, and on whole relays.
-[docs/verification.md](../docs/verification.md) says what is checked now.
+[docs/lab.md](../docs/lab.md#verification) says what is checked now.
 
 ## Why the rules work
 

@@ -60,7 +60,7 @@ Four runs of `make outside ARGS=rolling-upgrade` (seeds 101 to 104) made 128 upg
 A stream that crossed a restarting relay ran again after 3.2 s in the median case, and 6.5 s at worst. No answer was wrong, and no group was overloaded.
 
 One run (seed 103) failed one check: a start took 10.2 s, where the check allows 10 s. It was queued behind another start, whose
-path broke when a distant relay was restarted. That is the case in which [a start may take 20 s](../docs/audit.md). The check of real
+path broke when a distant relay was restarted. That is the case in which [a start may take 20 s](../docs/lab.md#the-audit). The check of real
 clients did not know that exception then. It does now, and the same record passes it.
 
 On later code, those four seeds and four fresh ones (201 to 204) made 256 upgrades and rollbacks, with 32 lost disks, among 52,002 requests,

@@ -1,7 +1,7 @@
 # Verdicts that come late
 
 **The problem.** Three chaos runs broke `preemption`. In each, a stream was evicted from a route that it had not run on, its witnesses were slow to save
-that, and the route had gone when the sender was told. Each eviction was right when it was made, so we had blamed the audit for all three. [The rule](../docs/audit.md)
+that, and the route had gone when the sender was told. Each eviction was right when it was made, so we had blamed the audit for all three. [The rule](../docs/lab.md#the-audit)
 judges a preemption on every path that the stream *used*, and by that they are not alike.
 
 | seed | the stream | told after | who was wrong |

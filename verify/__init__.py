@@ -1,1 +1,1 @@
-"""Exhaustive checks of the protocol's safety rules, on small cases. See docs/verification.md."""
+"""Exhaustive checks of the protocol's safety rules, on small cases. See docs/lab.md."""

@@ -2,7 +2,7 @@
 
 **Found by** the authors, as a suspicion, which the survey of `60a44b9` listed.
 
-**How it showed.** [The list of what is not checked](../../docs/verification.md#what-they-leave-out) suspected that two new layers could be cut too little. A directed test confirmed it. Two streams rose at once on the seventh hops of their paths, just after both links had faded,
+**How it showed.** [The list of what is not checked](../../docs/lab.md#what-they-leave-out) suspected that two new layers could be cut too little. A directed test confirmed it. Two streams rose at once on the seventh hops of their paths, just after both links had faded,
 and the group was overloaded until 2.16 s after the fall.
 
 **The cause.** Each guard raised its stream before it had heard of the other's fall, three hops away. When that news came, the group still seemed to fit, because the rival's raise took three more hops to arrive. The cut then had six hops to go.

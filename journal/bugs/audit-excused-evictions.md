@@ -6,7 +6,7 @@
 
 **Cause.** There were three allowances. A seat counted only on links whose relays kept running. Any change anywhere in the mesh explained a preemption. And bad air waived `squeezed` and `preemption` altogether.
 
-**Fix.** All three are gone ([audit.md](../../docs/audit.md#promises)). Bad air still excuses a preemption on stale news, but not one with no cause. Starts that wait beside a silent relay are counted apart by chaos, and only if the scenario shows that they lacked room.
+**Fix.** All three are gone ([the audit](../../docs/lab.md#what-it-checks)). Bad air still excuses a preemption on stale news, but not one with no cause. Starts that wait beside a silent relay are counted apart by chaos, and only if the scenario shows that they lacked room.
 
 **Tests.** `test_a_seat_is_kept_on_a_link_whose_relay_was_away`, `test_only_a_change_that_takes_air_from_its_own_groups_explains_an_eviction`, and `tests/lab/chaos/test_judge.py`.
 

@@ -1,4 +1,4 @@
-"""The figures that measure a run. docs/audit.md defines them."""
+"""The figures that measure a run. docs/lab.md defines them."""
 
 from collections import defaultdict
 from collections.abc import Iterator
