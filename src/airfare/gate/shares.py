@@ -118,6 +118,12 @@ class Share:
         return is_long and self._proven_kbps > self.weight * min(self.group.equal_kbps, self.quoted.equal_kbps)
 
     @property
+    def cannot_wait(self) -> bool:
+        """Whether it is known to play a film, or is in a call. A new transfer may yet prove to be a download."""
+        is_calling = self.calls_kbps >= max(BUSY_KBPS, self.use_kbps / 2) and not self.is_tunnelling
+        return is_calling or (self._requests >= PLAYERS_REQUESTS and not self.is_download)
+
+    @property
     def kbps(self) -> float:
         """What it may have at its path's price."""
         group = self.group
