@@ -237,6 +237,19 @@ def test_a_heartbeats_patience_puts_off_a_stall_until_a_grant_takes_it_back(play
     play(story)
 
 
+def test_a_stream_with_less_patience_stalls_alone(play, monkeypatch):
+    async def story(home, client):
+        async with following(home, client, "near") as (near, nears), following(home, client, "far") as (far, fars):
+            monkeypatch.setattr("airfare.client.feed.QUIET_S", 0)
+            await home.tell(alive=True, patience_s=HOUR_S, less_patience={far: 0.01})
+            assert (await fars.get()).state is State.STALLED
+            await home.tell({near: active("near", 2)}, patience_s=HOUR_S)
+            assert await nears.get() == active("near", 2)
+
+    monkeypatch.setattr("airfare.client.feed.Pauses.look", lambda _: 0)
+    play(story)
+
+
 def test_a_first_grant_that_may_be_old_waits_for_an_echo_that_shows_the_connection_to_be_quick(play):
     async def story(home, client):
         changes = asyncio.Queue()

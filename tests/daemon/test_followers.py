@@ -16,7 +16,7 @@ class Ages(dict):
 
     def suspected_s(self, stream):
         self.asked += 1
-        return self.get(stream, 0)
+        return self.get(stream, -math.inf)
 
 
 def grant(counter, state=State.ACTIVE, stream="news"):
@@ -103,3 +103,15 @@ def test_a_sender_hears_in_time_of_a_suspicion_that_is_withdrawn_late():
 
     asyncio.run(play())
     assert withdrawn_at <= now < QUIET_S
+
+
+def test_only_a_stream_whose_own_lease_is_short_is_given_less_patience():
+    async def story():
+        followers = Followers(Ages(near=-1.5, far=-0.25, doubted=0.1), lambda _: None)
+        with followers.connected() as mailbox:
+            for id, name in enumerate(("near", "far", "doubted")):
+                followers.join(mailbox, id, name)
+            assert followers.keep_alive() == KEEPALIVE_S
+            assert await mailbox.next() == Bulletin(alive=True, suspicions={2: 0.1}, less_patience={1: 0.25})
+
+    asyncio.run(story())

@@ -106,12 +106,13 @@ def test_a_pulse_that_has_waited_through_one_pause_does_not_wait_through_the_nex
         assert not pulses["a"].holders_of_leases_ending_by(simulation.hosts["a"].clock)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all senders get the shortest lease's patience")
-def test_a_pause_of_its_home_stalls_a_stream_of_one_hop_no_more_often_beside_a_long_one():
+@pytest.mark.parametrize("pause_s", [1.1, 1.3])
+def test_a_pause_of_its_home_stalls_a_stream_of_one_hop_no_more_often_beside_a_long_one(pause_s):
     links = [link("az", 20), *(link(ends, 20, channel=n) for n, ends in enumerate(pairwise("abcdefghi"), 2))]
 
     def is_stalled(at, *others):
-        scenario = mesh(links, start(0, "az", "near"), *others, Pause(at, "a"), Resume(at + 1.3, "a"), duration_s=14)
+        pause = Pause(at, "a"), Resume(at + pause_s, "a")
+        scenario = mesh(links, start(0, "az", "near"), *others, *pause, duration_s=14)
         return State.STALLED in states(rates(Simulation(scenario).finish(), "near"))
 
     moments = [10 + n / 20 for n in range(7)]

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from airfare.model.stream import MOST_PATIENCE_S
 from airfare.protocol.ports import Output, Survey
 from airfare.protocol.relay import Relay
 
@@ -41,7 +42,8 @@ class WatchedRelay(Relay):
     def _check_that_no_suspicion_is_missed(self, now: float) -> None:
         """A heartbeat asks only about the streams in `suspected`."""
         names = {session.stream.name for session in self.sessions(partial=True) or ()}
-        missed = [name for name in names - self.suspected(now) if self.suspected_since(name) < now - 1e-6]
+        soon = now + MOST_PATIENCE_S - 1e-6
+        missed = [name for name in names - self.suspected(now) if self.suspected_since(name) < soon]
         assert not missed, f"{self.name} leaves {sorted(missed)} out of its suspected streams"
 
     def _read_between_an_input_and_its_poll(self) -> None:

@@ -98,11 +98,6 @@ class Pulses:
         leases = (lease for evidence in self._evidence.values() for lease in evidence.leases_ending_by(time))
         return [holder for lease in leases for holder in lease.holders]
 
-    def first_lease_end(self, latest: float) -> float:
-        """Returns when the next lease ends, if that is before `latest`."""
-        leases = (lease for evidence in self._evidence.values() for lease in evidence.leases_ending_by(latest))
-        return min([lease.ends_at for lease in leases if not lease.has_ended], default=latest)
-
     def count_flow(self, onward: Relays, source: Peer, hops_so_far: int, change: int) -> None:
         """Takes in that one more flow from `source`, or one fewer, follows this route."""
         if onward:

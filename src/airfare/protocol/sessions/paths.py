@@ -7,7 +7,7 @@ from typing import cast
 from msgspec.structs import replace
 
 from airfare.model.ladder import Ladder, rates_of, slopes
-from airfare.model.stream import QUIET_S, Borrowing, Stream, Version
+from airfare.model.stream import MOST_PATIENCE_S, QUIET_S, Borrowing, Stream, Version
 from airfare.protocol.allocation.policy import Policy
 from airfare.protocol.clock import Alarm
 from airfare.protocol.flows.head_end import HeadEnd, release_seats
@@ -46,8 +46,8 @@ class Paths:
         release_seats(self._transit, terms)
 
     def short_of_lease(self, now: float) -> list[str]:
-        """Returns the streams whose leases are so near their end that it counts as a suspicion."""
-        holders = self._pulses.holders_of_leases_ending_by(now + QUIET_S)
+        """Returns the streams whose leases are so near their end that a sender's patience could outlast them."""
+        holders = self._pulses.holders_of_leases_ending_by(now + QUIET_S + MOST_PATIENCE_S)
         return [cast(HeadEnd, holder).stream for holder in holders]
 
     def new_terms(self, terms: Terms, session: Session, waited_s: int | None) -> Terms:
