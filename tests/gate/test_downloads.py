@@ -10,7 +10,7 @@ EQUAL_KBPS = 1000
 
 def verdicts(seconds, kbps=2000):
     """Each second is `p` if the household paused in it, `d` if it only drew, and `.` if it was idle."""
-    share, said = Share(1, Group(1, None, Capacity(10_000), equal_kbps=EQUAL_KBPS)), ""
+    share, said = Share(1, Group(1, None, Capacity(10_000), equal_kbps=EQUAL_KBPS, plain_kbps=EQUAL_KBPS)), ""
     for second in seconds:
         share.note(1, 0 if second == "." else kbps, 0, is_steady=second != "p")
         said += "D" if share.is_download else "F"

@@ -249,7 +249,6 @@ def test_a_new_call_runs_up_little_debt_before_the_gate_notices_it(kbps):
     assert STEP_S * 1000 / calls.kbps < 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="minimums come before others' equal shares of TCP")
 def test_a_household_that_wants_less_than_an_equal_share_gets_it_whatever_minimums_others_have():
     towers, modest = oversold(kbps=3000)
     warm(towers).run(20)

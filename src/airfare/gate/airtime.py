@@ -14,18 +14,26 @@ as in the last step. So the ceilings add up to more than the capacity, and a sud
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from operator import mul
 from typing import NamedTuple
 
 from airfare.gate.capacity import Capacity
 from airfare.gate.classes import TURN_STEP, stepped
-from airfare.gate.nodes import Charge, Household, Link
+from airfare.gate.nodes import HEADERS, Charge, Household, Link
 from airfare.gate.numbers import Direction
 from airfare.gate.shares import BUSY_KBPS, HEADROOM, LEAST_LEFT, Group
 from airfare.model.households import WEIGHTS
 
 HELD = 0.9  # of its ceiling. A member that uses so much is taken to want more.
 CEILING_STEP = 1.03
-MINIMUMS_SHARE = 0.9  # of a capacity, at most, so that a household with no minimum is not starved
+MINIMUMS_SHARE = 0.9  # of the room for them, at most, so that a household with no minimum is not starved
+
+
+class Promised(NamedTuple):
+    """To one household."""
+
+    booking_kbps: float = 0
+    minimum_kbps: float = 0
 
 
 class Claim(NamedTuple):
@@ -153,23 +161,45 @@ def _claim(link: Link, direction: Direction, ceilings_kbps: dict[Group, float], 
     return Claim(scale * group.all_streams_kbps, scale * max(wanted_kbps, 0), max(weight, 1))
 
 
-def fitting_minimums(links: Sequence[Link], busy: Iterable[Household], direction: Direction) -> dict[Link, float]:
-    """The share of their minimums that each link's own households can have. Each link comes after its parent."""
-    asked_kbps = dict.fromkeys(links, 0.0)
-    for household in busy:
-        if kbps := household.minimum_kbps(direction):
-            asked_kbps[household.link] += min(kbps, HEADROOM * household.shares[direction].use_kbps)
-    for link in reversed(links):
+def fitting_rates(links: Sequence[Link], busy: Iterable[Household], direction: Direction) -> dict[Household, Promised]:
+    """The parts of their bookings and minimums that households can have. Each link comes after its parent.
+
+    Bookings come first, then what modest households use, and then minimums.
+    """
+    promised = {each: rates for each in busy if any(rates := _promised(each, direction))}
+    booked_kbps, asked_kbps = defaultdict[Link, float](float), defaultdict[Link, float](float)
+    for household, (booking_kbps, minimum_kbps) in promised.items():
+        share = household.shares[direction]
+        booked_kbps[household.link] += booking_kbps
+        asked_kbps[household.link] += max(minimum_kbps - max(booking_kbps, share.is_modest * share.use_kbps), 0)
+    for link in reversed(links) if promised else ():
         if link.parent:
+            booked_kbps[link.parent] += booked_kbps[link]
             asked_kbps[link.parent] += asked_kbps[link]
-    fitting: dict[Link, float] = {}
-    for link, kbps in asked_kbps.items():
-        own = MINIMUMS_SHARE * link.groups[direction].left_kbps / kbps if kbps else 1
-        fitting[link] = min(own, fitting[link.parent] if link.parent else 1)
-    return fitting
+    parts: dict[Link | None, tuple[float, float]] = {None: (1, 1)}
+    for link in links if promised else ():
+        group, (of_bookings, of_minimums) = link.groups[direction], parts[link.parent]
+        room_kbps = max(group.left_kbps - booked_kbps[link] - group.modest_kbps, 0)
+        parts[link] = (
+            min(of_bookings, _fitting(booked_kbps[link], group.left_kbps)),
+            min(of_minimums, _fitting(asked_kbps[link], room_kbps)),
+        )
+    return {each: Promised(*map(mul, parts[each.link], rates)) for each, rates in promised.items()}
 
 
-def weigh(household: Household, direction: Direction, minimum_kbps: float) -> None:
+def _promised(household: Household, direction: Direction) -> Promised:
+    """As far as it may want them."""
+    is_up, share = direction is Direction.UP, household.shares[direction]
+    most_kbps = HEADROOM * share.use_kbps if share.is_busy else 0
+    rates = 0 if is_up else household.booked_kbps, household.listed.minimum(uploads=is_up)
+    return Promised(min(HEADERS * rates[0], most_kbps), min(HEADERS * rates[1], most_kbps))
+
+
+def _fitting(kbps: float, room_kbps: float) -> float:
+    return MINIMUMS_SHARE * room_kbps / kbps if kbps else 1
+
+
+def weigh(household: Household, direction: Direction, promised: Promised) -> None:
     """Sets its turns. Those of a slow station are shorter only while its own sector is full."""
     share, weight, held_to_kbps = household.shares[direction], household.listed.weight, math.inf
     for link, cost in _costs(household, direction) if share.is_busy else ():
@@ -179,13 +209,14 @@ def weigh(household: Household, direction: Direction, minimum_kbps: float) -> No
         if own_weight < WEIGHTS[0]:  # Even the shortest turn is too long, so a ceiling gives it what others leave.
             left_kbps = HELD * share.use_kbps + spare * group.capacity.kbps / cost
             own_kbps = group.left_kbps * own_weight / max(group.weights - share.weight + own_weight, own_weight)
-            held_to_kbps = min(held_to_kbps, max(own_kbps, left_kbps, minimum_kbps))
-    least_weight = min(minimum_kbps, HEADROOM * share.use_kbps) / share.group.equal_kbps if share.is_busy else 0
-    share.least_weight = min(_rounded_up(least_weight), WEIGHTS[1]) if least_weight > WEIGHTS[0] else 0
+            held_to_kbps = min(held_to_kbps, max(own_kbps, left_kbps, *promised))
     weight = weight if weight == household.listed.weight else _rounded_up(weight)
+    share.least_kbps = promised.minimum_kbps
+    booked_weight = _weight_for(promised.booking_kbps / share.group.plain_kbps)
+    minimum_weight = 0 if share.is_modest else _weight_for(promised.minimum_kbps / share.group.level_kbps)
+    share.least_weight = max(booked_weight, minimum_weight)
     share.weight = max(weight, share.least_weight)
-    is_booked = household.booked_kbps and direction is Direction.DOWN  # Not even calls may take a meeting's room.
-    share.added_weight = 0 if is_booked else share.weight - weight
+    share.added_weight = share.weight - max(weight, booked_weight)  # Not even calls may take a meeting's room.
     share.held_to_kbps = stepped(held_to_kbps, CEILING_STEP) if held_to_kbps < math.inf else math.inf
 
 
@@ -197,6 +228,10 @@ def _costs(household: Household, direction: Direction) -> Iterator[tuple[Link, f
         if station and (cost := cost_in(link, direction, station)) > 1:
             yield link, cost
         station, link = link.groups[direction].capacity if link.hop.is_station else None, link.parent
+
+
+def _weight_for(shares: float) -> float:
+    return min(_rounded_up(shares), WEIGHTS[1]) if shares > WEIGHTS[0] else 0
 
 
 def _rounded_up(value: float) -> float:

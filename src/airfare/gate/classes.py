@@ -68,10 +68,14 @@ def terms_of(share: Share) -> Terms:
         return idle
     turn_share, calls_kbps = 1.0, idle.calls_kbps
     equal_kbps = min(share.weight * group.equal_kbps, ceiling_kbps, UNLIMITED_KBPS)
+    own_part = 1 - share.added_weight / share.weight  # A minimum's longer turn is lengthened no further.
     if share.is_download and group.film_kbps < math.inf:
         turn_share = max(group.download_kbps / group.film_kbps, share.least_weight / share.weight)
     elif share.use_kbps < FRESH_SHARE * equal_kbps:
-        turn_share = FRESH_TURNS
+        turn_share = max(own_part * FRESH_TURNS, 1)
+    if group.modest_turn > 1 and not share.appetite.wants_more:
+        turn_share = max(turn_share, own_part * group.modest_turn)
+        equal_kbps = min(max(equal_kbps, share.plain_kbps), ceiling_kbps)
     if share.is_tunnelling:
         calls_kbps = stepped(min(equal_kbps / 2, VOICE_KBPS), RATE_STEP)
     elif share.calls_kbps >= BUSY_KBPS:  # They have a turn of their own, so the household's other turn is shorter.

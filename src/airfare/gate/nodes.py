@@ -14,6 +14,8 @@ from airfare.gate.shares import Group, Share
 from airfare.model.households import ListedHousehold
 from airfare.radio.linux.kernel import Address
 
+HEADERS = 1.045  # A plan counts payload, and HTB counts frames.
+
 
 class Hop(NamedTuple):
     """What is known of one link on a household's way, without measuring it."""
@@ -97,10 +99,6 @@ class Household:
     station: "Station | None" = None
     has_classes: bool = True  # Until it has, its packets pass straight through the queue.
     booked_kbps: float = 0  # while it attends a meeting
-
-    def minimum_kbps(self, direction: Direction) -> float:
-        is_up = direction is Direction.UP
-        return max(self.listed.minimum(uploads=is_up), 0 if is_up else self.booked_kbps)
 
 
 @dataclass(eq=False, slots=True)

@@ -3,15 +3,18 @@
 The kernel deals a full group's capacity out in turns, so nothing that one household leaves is lost to the others.
 Each household has a turn in proportion to its weight. Prices only shorten a download's turn. So a household that wants
 less than an equal share gets it, since it can count as a download only once it has shown that it takes more.
+A minimum is a longer turn. Households that have not shown that they take more then get longer turns too.
 """
 
 import math
-from collections import deque
-from collections.abc import Iterable, Iterator
+from collections import defaultdict, deque
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 
+from airfare.gate.appetite import Appetite
 from airfare.gate.capacity import Capacity
 from airfare.gate.prices import Curves, Load
+from airfare.model.households import WEIGHTS
 from airfare.model.quotes import PathPrice
 
 FEEDBACK_S = 1.5  # until a new price shows in the measured load
@@ -23,6 +26,7 @@ ASKING_S, PLAYERS_REQUESTS = 20.0, 1.75  # Requests fade from the count over thi
 HEADROOM = 3  # A download that something else holds back is taken to want this many times its use.
 TUNNEL_BEGINS, TUNNEL_ENDS, BULK_IN_A_TUNNEL = 0.95, 0.6, 0.05  # of an equal share, and the last of its UDP
 LEAST_LEFT = 0.03  # of a capacity, even if streams take it all, so that connections stay open
+AMPLE = 1.2  # times an equal share is offered beside minimums, so that a household can show that it wants more
 SETTLED_STEPS = 4  # Calls keep their rates for so many steps after a cut, which may yet be undone.
 
 
@@ -44,13 +48,18 @@ class Group:
     path_price: float = 0
     film_kbps: float = math.inf
     download_kbps: float = math.inf
+    settled_kbps: float = math.inf  # the most that has lately been left for all the households
     equal_kbps: float = math.inf
     plain_kbps: float = math.inf  # an equal share if no plan had a minimum
+    level_kbps: float = math.inf  # what a turn yields at least, once the modest households have had what they use
+    modest_turn: float = 1  # with which a modest household is sure of `plain_kbps`
     load: Load = field(default_factory=Load)
     all_streams_kbps: float = 0
     weights: float = 0  # of the busy households
     plain_weights: float = 0
     busy: int = 0  # how many they are
+    modest_weights: float = 0  # of those that are modest
+    modest_kbps: float = 0  # that those use
     _capacities: deque[float] = field(default_factory=lambda: deque(maxlen=SETTLED_STEPS))
 
     @property
@@ -74,11 +83,17 @@ class Group:
         """Its parent must have been repriced first."""
         left_kbps = self.left_kbps
         self._capacities.append(left_kbps)
+        self.settled_kbps = max(self._capacities)
         self.capacity.households = max(self.weights, 1)
         self.path_price = self.price = curves.next_price(self.price, self.load, left_kbps, rounds)
-        self.equal_kbps = max(self._capacities) / max(self.weights, 1)
-        self.plain_kbps = max(self._capacities) / max(self.plain_weights, 1)
+        self.equal_kbps = self.settled_kbps / max(self.weights, 1)
+        self.plain_kbps = self.settled_kbps / max(self.plain_weights, 1)
+        self.level_kbps, others = self.equal_kbps, self.weights - self.modest_weights
+        if others > WEIGHTS[0] / 2:
+            rest_kbps = max(self.settled_kbps - self.modest_kbps, LEAST_LEFT * left_kbps)
+            self.level_kbps = min(self.level_kbps, rest_kbps / others)
         if parent := self.parent:
+            self.level_kbps = min(self.level_kbps, parent.level_kbps / self.cost)
             self.path_price += self.cost * parent.path_price
             self.equal_kbps = min(self.equal_kbps, parent.equal_kbps / self.cost)
             self.plain_kbps = min(self.plain_kbps, parent.plain_kbps / self.cost)
@@ -95,6 +110,8 @@ class Share:
     ceiling_kbps: float = math.inf
     least_weight: float = 0  # for its minimum rate, even as a download
     added_weight: float = 0  # the part of its weight that only its plan's minimum gives it
+    least_kbps: float = 0  # the part of its minimum that fits, and that it may want
+    appetite: Appetite = field(default_factory=Appetite)
     held_to_kbps: float = math.inf  # if its weight calls for less than the shortest turn
     use_kbps: float = 0
     latest_kbps: float = 0  # in the last step alone
@@ -114,8 +131,21 @@ class Share:
 
     @property
     def is_download(self) -> bool:
-        is_long = self._steady_s >= (PLAYERS_STEADY_S if self._requests >= PLAYERS_REQUESTS else STEADY_S)
-        return is_long and self._proven_kbps > self.weight * min(self.group.equal_kbps, self.quoted.equal_kbps)
+        is_long = self._steady_s >= self._proof_s
+        return is_long and self._proven_kbps > min(self._equal_kbps, self.weight * self.quoted.equal_kbps)
+
+    @property
+    def is_modest(self) -> bool:
+        """Whether it has neither shown that it wants, nor been promised, more than an equal share."""
+        return not self.appetite.wants_more and self.least_kbps <= self.plain_kbps
+
+    @property
+    def _proof_s(self) -> float:
+        return PLAYERS_STEADY_S if self._requests >= PLAYERS_REQUESTS else STEADY_S
+
+    @property
+    def _equal_kbps(self) -> float:
+        return max(self.weight * self.group.equal_kbps, self.plain_kbps)
 
     @property
     def cannot_wait(self) -> bool:
@@ -131,7 +161,7 @@ class Share:
 
     @property
     def plain_kbps(self) -> float:
-        """Its calls are sure of this, so that other households' minimums cannot starve them."""
+        """An equal share, as if no plan had a minimum. It is sure of this unless it has shown that it wants more."""
         return (self.weight - self.added_weight) * self.group.plain_kbps
 
     @property
@@ -150,11 +180,15 @@ class Share:
         self._steady_s = self._steady_s + seconds * (kbps >= calls_kbps + BUSY_KBPS) if is_steady else 0
         self._proven_kbps = max(self._proven_kbps, self.use_kbps) if self._steady_s > 2 * USE_S else 0
         self.download_s = self.download_s + seconds if self.is_download else 0
+        if kbps < calls_kbps + BUSY_KBPS:
+            self.appetite.note_rest()
+        elif (plain_kbps := self.plain_kbps) < math.inf:
+            is_untried = self.download_s and self.group.modest_turn == 1  # Its short turn hides what it would take.
+            self.appetite.note(seconds, plain_kbps if is_untried else kbps, plain_kbps, self._proof_s, self.number)
 
     def note_tunnel(self, bulk_kbps: float) -> None:
         """A household that sends only UDP, and a whole share of it, has a free class for the large packets."""
-        own_kbps = max(self.weight * self.group.equal_kbps, self.plain_kbps)
-        equal_kbps = min(own_kbps, self.weight * self.quoted.equal_kbps, self.most_kbps)
+        equal_kbps = min(self._equal_kbps, self.weight * self.quoted.equal_kbps, self.most_kbps)
         least = TUNNEL_ENDS if self.is_tunnelling else TUNNEL_BEGINS
         self.is_tunnelling = bulk_kbps < BULK_IN_A_TUNNEL * self.calls_kbps and self.calls_kbps > least * equal_kbps
 
@@ -170,7 +204,7 @@ def measure(groups: list[Group], busy: Iterable[Share]) -> None:
     """A group's load is what its households use within their shares. Beyond those, they only fill what is left."""
     for group in groups:
         group.load, group.weights, group.plain_weights, group.busy = Load(), 0, 0, 0
-        group.all_streams_kbps = group.streams_kbps
+        group.all_streams_kbps, group.modest_weights, group.modest_kbps = group.streams_kbps, 0, 0
     for share in busy:
         load, kbps, wanted_kbps = share.group.load, share.kbps, share.use_kbps * (HEADROOM if share.is_download else 1)
         load.kbps += min(kbps, wanted_kbps)
@@ -180,6 +214,9 @@ def measure(groups: list[Group], busy: Iterable[Share]) -> None:
         share.group.weights += share.weight
         share.group.plain_weights += share.weight - share.added_weight
         share.group.busy += 1
+        if share.is_modest:
+            share.group.modest_weights += share.weight
+            share.group.modest_kbps += min(share.use_kbps, share.plain_kbps)
     for group in reversed(groups):
         if parent := group.parent:
             parent.load.kbps += group.cost * group.load.kbps
@@ -189,3 +226,23 @@ def measure(groups: list[Group], busy: Iterable[Share]) -> None:
             parent.weights += group.weights
             parent.plain_weights += group.plain_weights
             parent.busy += group.busy
+            parent.modest_weights += group.modest_weights
+            parent.modest_kbps += group.cost * group.modest_kbps
+
+
+def lengthen_modest_turns(groups: list[Group], busy: Sequence[Share]) -> None:
+    """After the minimums have set the weights. It is enough even if all the modest households draw at once."""
+    others: defaultdict[Group, float] = defaultdict(float)  # Both are sums of weights.
+    modest: defaultdict[Group, float] = defaultdict(float)
+    with_minimums = {group for share in busy if share.added_weight for group in share.group.path()}
+    for share in busy if with_minimums else ():
+        weights = modest if share.is_modest else others
+        for group in share.group.path():
+            weights[group] += share.weight
+    for group in groups:
+        group.modest_turn, cost = 1, 1.0
+        for each in group.path() if with_minimums and group.plain_kbps < math.inf else ():
+            if each in with_minimums:
+                left_shares = each.settled_kbps / (cost * group.plain_kbps) - modest[each]
+                group.modest_turn = max(group.modest_turn, AMPLE * others[each] / max(left_shares, WEIGHTS[0]))
+            cost *= each.cost

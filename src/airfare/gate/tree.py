@@ -11,24 +11,24 @@ from copy import deepcopy
 from heapq import heappop, heappush, nlargest
 from typing import NamedTuple, Protocol
 
-from airfare.gate.airtime import apportion, fitting_minimums, weigh
+from airfare.gate.airtime import Promised, apportion, fitting_rates, weigh
 from airfare.gate.capacity import Capacity
 from airfare.gate.classes import LINK_LEVELS, Terms, group_classes, household_classes, terms_of
 from airfare.gate.classifier import HouseholdBytes, LinkBytes
 from airfare.gate.delays import Totals, Witness
+from airfare.gate.nodes import HEADERS as HEADERS
 from airfare.gate.nodes import Hop as Hop
 from airfare.gate.nodes import Household as Household
 from airfare.gate.nodes import Link as Link
 from airfare.gate.nodes import Meter, Node, Station
 from airfare.gate.numbers import HOUSEHOLDS, LINKS, Direction
 from airfare.gate.prices import Curves
-from airfare.gate.shares import Group, Share, reprice
+from airfare.gate.shares import Group, Share, lengthen_modest_turns, reprice
 from airfare.model.households import ListedHousehold
 from airfare.radio.linux.datapath.htb import HtbClass
 from airfare.radio.linux.datapath.tracked import Tracked
 from airfare.radio.linux.kernel import Address
 
-HEADERS = 1.045  # A plan counts payload, and HTB counts frames.
 DRAIN_S = 3.0
 # The kernel takes longer to add a class the more it has, and holds its network lock meanwhile. So beyond the first few,
 # a household gets its classes only once it is busy.
@@ -88,7 +88,7 @@ class Tree:
             self._move(household, link)
         household.listed = listed
         for direction in Direction:
-            weigh(household, direction, 0)
+            weigh(household, direction, Promised())
         self.write_household(household)
         return household
 
@@ -136,9 +136,10 @@ class Tree:
         self._read_meters(seconds)
         apportion(self.links, self.busy)
         for direction in Direction:
-            shares = (share for each in self.busy if (share := each.shares[direction]).is_busy)
-            reprice([link.groups[direction] for link in self.links], shares, self.curves, seconds)
+            shares = [share for each in self.busy if (share := each.shares[direction]).is_busy]
+            reprice(groups := [link.groups[direction] for link in self.links], shares, self.curves, seconds)
             self._weigh(changed, direction)
+            lengthen_modest_turns(groups, shares)
         unclassed = (each for each in self.busy if not each.has_classes)
         for household in nlargest(CLASSED_IN_A_STEP, unclassed, key=lambda each: sum(s.use_kbps for s in each.shares)):
             household.has_classes = True
@@ -203,10 +204,9 @@ class Tree:
         return True
 
     def _weigh(self, households: list[Household], direction: Direction) -> None:
-        fitting = fitting_minimums(self.links, self.busy, direction)
+        fitting, nothing = fitting_rates(self.links, self.busy, direction), Promised()
         for household in households:
-            minimum_kbps = HEADERS * household.minimum_kbps(direction)
-            weigh(household, direction, fitting[household.link] * minimum_kbps)
+            weigh(household, direction, fitting.get(household, nothing))
 
     def write_household(self, household: Household) -> None:
         for direction, share in enumerate(household.shares):

@@ -17,6 +17,7 @@ from airfare.model.marks import traffic_class
 PAYLOAD_BYTES = 1200
 _HEADER = struct.Struct("!BI")  # layer, and the packet's number within it
 _SO_TIMESTAMP, _SO_SNDBUFFORCE, _SO_RCVBUFFORCE = 29, 32, 33
+_SO_MAX_PACING_RATE = 47
 _TCP_INFO = struct.Struct("=16xI8xI88xQ")  # tcpi_snd_mss, tcpi_sacked and tcpi_bytes_acked
 _TCP_BUFFER_BYTES = 2_000_000  # At 20 Mbps, the kernel goes on for over a second while our threads get no turn.
 _TIMEVAL = struct.Struct("ll")
@@ -178,6 +179,10 @@ class Download:
         info = self._out.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
         segment_bytes, segments_out_of_order, bytes_in_order = _TCP_INFO.unpack(info)
         return bytes_in_order + segments_out_of_order * segment_bytes
+
+    def pace(self, kbps):
+        """It then wants only this rate."""
+        self._out.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, 125 * kbps)
 
     async def kbps(self, seconds=1.0):
         before, began = self.received, time.monotonic()
