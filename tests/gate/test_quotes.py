@@ -1,12 +1,20 @@
 """The prices that relays pass to gates, in a fluid model whose hops take 150 ms."""
 
 import math
+from ipaddress import ip_address
 from statistics import fmean
 
 import pytest
 
+from airfare.gate.capacity import Sample
+from airfare.gate.nodes import Hop
+from airfare.gate.quotes import LEFTOVER_S, Quotes
+from airfare.gate.tree import Tree
+from airfare.model.households import ListedHousehold
+from airfare.model.quotes import Quote
 from airfare.radio.pricing.group import LEAST_AIRTIME
-from tests.gate.fluid_air import FITS, TICK_S, Home, Row, valley
+from tests.gate.fluid import Counters
+from tests.gate.fluid_air import CURVES, FITS, TICK_S, Home, Row, valley
 
 LINK_KBPS = 40_000
 
@@ -128,8 +136,38 @@ def test_relays_fall_silent_once_no_gate_asks():
     assert not any(each.is_awake for each in row.exchanges)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the price must fall tenfold as films become downloads")
-def test_the_air_stays_in_use_while_new_downloads_come_down_to_their_ceilings():
-    row = Row(3, LINK_KBPS, [Home(n, 0, 2, is_download=True) for n in range(4)], hop_s=0.05)
+@pytest.mark.parametrize("downloads", [1, 4])
+def test_the_air_stays_in_use_while_new_downloads_come_down_to_their_ceilings(downloads):
+    row = Row(3, LINK_KBPS, [Home(n, 0, 2, is_download=True) for n in range(downloads)], hop_s=0.05)
     row.run(8)
     assert fmean(loads(row.run(12))) > 0.85 * FITS
+
+
+def learned_link(homes):
+    """A gate has learned a low capacity for a link whose households all have whole quotes."""
+    tree = Tree(CURVES, Counters())
+    quotes, addresses = Quotes(tree), [ip_address("10.64.0.1") + n for n in range(homes)]
+    households = [tree.place(ListedHousehold("", (f"{each}/32",)), each, [Hop("shared")]) for each in addresses]
+    tree.busy.update(households)
+    quotes.hear(0, households, [Quote(is_whole=True)] * homes)
+    capacity = tree.tops["shared"].capacities[0]
+    capacity.kbps = capacity.limit_kbps = 3000
+    return quotes, households, capacity
+
+
+def test_a_link_keeps_its_learned_capacity_until_the_relays_of_all_its_busy_households_have_gone():
+    quotes, (first, second), capacity = learned_link(2)
+    quotes.hear(1, [first, second], [Quote(), Quote(is_whole=True)])
+    assert capacity.kbps == 3000
+    quotes.hear(1.2, [first, second], [Quote(), Quote()])
+    assert capacity.kbps == math.inf
+
+
+@pytest.mark.parametrize(("began_at", "is_learned"), [(1, False), (1 + LEFTOVER_S, True)])
+def test_nothing_is_learned_from_the_pace_that_a_dead_relay_leaves_behind(began_at, is_learned):
+    quotes, households, capacity = learned_link(1)
+    quotes.hear(1, households, [Quote()])
+    for n in range(10):
+        at, delay_s = began_at + 0.05 * n, 0.02 * n
+        capacity.note(at + delay_s, Sample(delay_s, at, at + delay_s, 200 * n, 200 * n))
+    assert (capacity.kbps < math.inf) is is_learned

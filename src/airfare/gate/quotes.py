@@ -5,12 +5,14 @@ into as well. So it tells those relays what each busy household uses, and holds 
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+
+from msgspec.structs import replace
 
 from airfare.gate.learning import WITNESS_S
 from airfare.gate.nodes import Household
 from airfare.gate.prices import Curves
-from airfare.gate.shares import BUSY_KBPS, Share
+from airfare.gate.shares import BUSY_KBPS, Group, Share
 from airfare.gate.tree import Tree
 from airfare.model.quotes import ANY_KBPS, Demand, Draw, PathPrice, Quote
 from airfare.radio.linux.shaping.pace import PACE_HEADERS
@@ -25,6 +27,8 @@ ACKNOWLEDGING = 0.1  # A direction with less than this share of the other's rate
 RISEN = 1.5  # A path whose figures rise by this factor has come out of a fade.
 LEFTOVER_S = 2.0  # A dead relay's kernel can keep its pace for this long after the relay has been missed.
 YIELDING_S = 12.0  # for a new download to come down to its ceiling
+HELD = 0.9  # A download that uses this much of its ceiling is slowed when that falls.
+LEAST_ELASTICITY = 0.25  # of a ceiling against the price, as above the top of a film's curve
 # On shared air the two curves are moved apart by these factors. A player uses only a part of the rate at which its
 # segments arrive, and a download there cannot make way packet by packet, as it does in a queue with turns.
 FETCHING = 1.8
@@ -37,6 +41,7 @@ class Quotes:
         self._tree = tree
         self._quotes: dict[Household, tuple[float, Quote]] = {}  # each with when it came
         self._asked_at: dict[Household, float] = {}  # since when each has been asked about
+        self._freed_at: dict[Household, float] = {}  # when each one's path last lost a relay's pace
         self._priced: set[tuple[str, ...]] = set()
 
     def is_priced(self, prefixes: tuple[str, ...]) -> bool:
@@ -56,6 +61,7 @@ class Quotes:
                 self._hold(household, Quote())
         resting = (each for each in self._quotes if now < each.busy_at + WITNESS_S)
         wanted = self._tree.busy.union(resting)
+        self._freed_at = {each: at for each, at in self._freed_at.items() if now < at + LASTS_S}
         self._asked_at = {each: at for each, at in self._asked_at.items() if each in wanted}
         return sorted(wanted, key=lambda each: each.number)
 
@@ -70,15 +76,31 @@ class Quotes:
 
     def hear(self, now: float, households: Sequence[Household], quotes: Sequence[Quote]) -> list[tuple[str, ...]]:
         """Returns the households for which `is_priced` has changed."""
-        changed = []
+        changed, freed = [], {}
         for household, quote in zip(households, quotes, strict=True):
-            _forget_learned(now, household, self._quotes.get(household, (now, quote))[1], quote)
+            if _has_lost_a_pace(old := self._quotes.get(household, (now, quote))[1], quote):
+                self._freed_at[household] = now
+                if old.is_whole:
+                    freed[household] = -math.inf if quote.is_whole else now + LEFTOVER_S
             self._quotes[household], prefixes = (now, quote), household.listed.prefixes
             self._hold(household, quote)
             if (quote.is_whole and quote.down.shares_air) != (prefixes in self._priced):
                 self._priced ^= {prefixes}
                 changed.append(prefixes)
+        if freed:
+            self._forget_learned(freed)
         return changed
+
+    def _forget_learned(self, freed: Mapping[Household, float]) -> None:
+        """What the gate has learned from pings may have been a relay's pace, which has now risen or is gone.
+
+        It was not, on a link that also carries a busy household whose path is unchanged.
+        """
+        unchanged = (self._tree.busy & self._quotes.keys()) - self._freed_at.keys()
+        kept = {group for each in unchanged for group in _groups_of(each)}
+        for household, deaf_until in freed.items():
+            for group in _groups_of(household) - kept:
+                group.capacity.forget(deaf_until)
 
     def _hold(self, household: Household, quote: Quote) -> None:
         for share, path in zip(household.shares, (quote.down, quote.up), strict=True):
@@ -118,11 +140,28 @@ def _yielded(share: Share) -> float:
     return min(share.download_s / YIELDING_S, 1)
 
 
-def _forget_learned(now: float, household: Household, old: Quote, new: Quote) -> None:
-    """What the gate has learned from pings may have been a relay's pace, which has now risen or is gone."""
-    if old.is_whole and (not new.is_whole or RISEN * new.down.airtime < old.down.airtime):
-        for group in (group for share in household.shares for group in share.group.path()):
-            group.capacity.forget(-math.inf if new.is_whole else now + LEFTOVER_S)
+def _needed_fall(share: Share, curves: Curves) -> float:
+    """The part by which the price must fall in each second to make up for a download's descent.
+
+    Relays follow a load only slowly, so without this notice the air would idle until the descent was over.
+    """
+    path, yielded = share.quoted, _yielded(share)
+    if not (path.price and 0 < yielded < 1 and share.latest_kbps > HELD * share.quoted_download_kbps):
+        return 0
+    film_kbps, download_kbps = _ceilings_kbps(curves, path)
+    cheaper_film_kbps, cheaper_download_kbps = _ceilings_kbps(curves, replace(path, price=path.price / math.e))
+    elasticity = (1 - yielded) * math.log(cheaper_film_kbps / film_kbps)
+    elasticity += yielded * math.log(cheaper_download_kbps / download_kbps)
+    return max(math.log(film_kbps / download_kbps), 0) / YIELDING_S / max(elasticity, LEAST_ELASTICITY)
+
+
+def _has_lost_a_pace(old: Quote, new: Quote) -> bool:
+    """Whether a relay on the path has gone, or its link has come out of a fade."""
+    return old.is_whole > new.is_whole or RISEN * new.down.airtime < old.down.airtime
+
+
+def _groups_of(household: Household) -> set[Group]:
+    return {group for share in household.shares for group in share.group.path()}
 
 
 def _followed(old_kbps: float, payload_kbps: float) -> float:
@@ -141,5 +180,6 @@ def _draw(share: Share, curves: Curves, *, is_busy: bool) -> Draw:
     )
     yields_at = film_price * (download_price / film_price) ** _yielded(share)
     slope = math.ceil(kbps * path.airtime / max(path.price, yields_at))
+    falling = min(round(kbps * _needed_fall(share, curves)), ANY_KBPS)
     can_yield = share.quoted_download_kbps > STEP**2 * LEAST_SHARE * share.weight * PACE_HEADERS * path.equal_kbps
-    return Draw(round(kbps), min(slope, ANY_KBPS), share.weight * is_busy, share.is_download and can_yield)
+    return Draw(round(kbps), min(slope, ANY_KBPS), share.weight * is_busy, share.is_download and can_yield, falling)

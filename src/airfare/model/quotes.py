@@ -22,6 +22,7 @@ class Draw(Struct, frozen=True, array_like=True):
     slope: Amount = 0  # the kbps that it would give up if the price of airtime rose by 1 all along its path
     weight: Annotated[float, Meta(ge=0, le=1e6)] = 0  # while it is busy
     is_download: bool = False  # and could still be slowed
+    falling: Amount = 0  # its kbps, times the part by which the price must fall in each second for it to keep them
 
 
 class Demand(Struct, frozen=True, array_like=True):

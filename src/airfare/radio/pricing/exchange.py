@@ -85,6 +85,7 @@ class _Link:
     downloads_kbps: float = 0
     slope: float = 0
     weights: float = 0
+    falling: float = 0
     returning_kbps: float = 0
     demands: list[Demand] = field(default_factory=list)
 
@@ -93,6 +94,7 @@ class _Link:
         self.downloads_kbps += own.kbps * own.is_download
         self.slope += own.slope
         self.weights += own.weight
+        self.falling += own.falling
         self.returning_kbps += returning.kbps
 
 
@@ -225,6 +227,7 @@ class Exchange:
                     link.downloads_kbps,
                     link.slope,
                     link.weights,
+                    link.falling,
                 )
                 sendings[way] = Sending(wait_s, *(each / kbps for each in rates))
         return sendings
@@ -326,7 +329,7 @@ def _filled(note: Note, demands: Sequence[Demand], quoted: Mapping[Quote, Sequen
 
 def _both(one: Demand, other: Demand) -> Demand:
     pairs = (one.down, other.down), (one.up, other.up)
-    down, up = (replace(a, kbps=a.kbps + b.kbps, slope=a.slope + b.slope) for a, b in pairs)
+    down, up = (replace(a, kbps=a.kbps + b.kbps, slope=a.slope + b.slope, falling=a.falling + b.falling) for a, b in pairs)
     return Demand(one.address, down, up, max(one.hops, other.hops))
 
 

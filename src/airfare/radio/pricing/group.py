@@ -57,6 +57,7 @@ class Sending(Struct, frozen=True, array_like=True):
     downloads: Figure = 0  # a part of that
     slope: Figure = 0  # of the households' airtime, against the price
     crowd: Figure = 0  # what one kbps for each busy household would take
+    falling: Figure = 0  # the households' airtime, times the part by which their price must fall in each second
 
 
 def together(parts: Collection[Sending]) -> Sending:
@@ -126,6 +127,7 @@ class AirPrice:
         paid, held = sent.households / sent.slope, sent.downloads + FILMS_YIELD * (sent.households - sent.downloads)
         scale = max(self.price, paid) / min(max(held / sent.airtime, LEAST_HELD), 1)
         step = math.expm1(GAIN * seconds * excess)
+        self.price *= math.exp(-seconds * sent.falling / sent.households)
         leap = min(self._leap(excess, senders), LEAP * room)
         price = max(self.price + step * scale, self.price * math.exp(-FASTEST_FALL * seconds), leap * paid)
         if (shortfall := math.exp(excess) * sent.peak / sent.airtime) < SLACK:
