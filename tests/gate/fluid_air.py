@@ -26,9 +26,10 @@ CURVES = Curves(SETTINGS.curve, SETTINGS.weight, SETTINGS.download_weight)
 
 
 class Home:
-    def __init__(self, number, entry, relay, *, is_download, uploads=False, weight=1):
+    def __init__(self, number, entry, relay, *, is_download, uploads=False, weight=1, calls=False):
         self.address, self.entry, self.relay = ip_address("10.64.0.1") + number, entry, relay
         self.is_download, self.uploads, self.weight = is_download, uploads, weight
+        self.calls = calls
         step = 1 if relay > entry else -1
         way = range(entry, relay + step, step)
         self.hops = list(pairwise(reversed(way) if uploads else way))
@@ -76,7 +77,8 @@ class Row:
             there = len(home.hops) * home.uploads  # A sender of uploads hears of its limit from the gateway.
             for place, hop in enumerate(home.hops):
                 sent[hop] += home.rates[(there + place) * self._hop_ticks]
-            home.share.note(TICK_S, PACE_HEADERS * home.rates[0], 0, is_steady=home.is_download)
+            kbps = PACE_HEADERS * home.rates[0]
+            home.share.note(TICK_S, kbps, kbps * home.calls, is_steady=home.is_download)
         airtimes = defaultdict(float)
         for hop, kbps in sent.items():
             airtimes[hop[0]] += kbps / self.links[hop]
@@ -102,6 +104,7 @@ class Row:
                 sum(sent[n, b] for b in links),
                 {str(b): self.streams_kbps[n, b] for b in links},
                 {str(b): max(waits[n], waits[b]) for b in links},
+                {str(b): int(self.streams_kbps[n, b] > 0) for b in links},
             )
             for _, to, note in exchange.step(self.now, {"air": port}):
                 readers = (b for b in ([int(to)] if to else links) if self._draw.random() >= self.loss)

@@ -182,4 +182,5 @@ def _draw(share: Share, curves: Curves, *, is_busy: bool) -> Draw:
     slope = math.ceil(kbps * path.airtime / max(path.price, yields_at))
     falling = min(round(kbps * _needed_fall(share, curves)), ANY_KBPS)
     can_yield = share.quoted_download_kbps > STEP**2 * LEAST_SHARE * share.weight * PACE_HEADERS * path.equal_kbps
-    return Draw(round(kbps), min(slope, ANY_KBPS), share.weight * is_busy, share.is_download and can_yield, falling)
+    weight, is_download = share.weight * is_busy, share.is_download and can_yield
+    return Draw(round(kbps), min(slope, ANY_KBPS), weight, is_download, falling, is_busy and share.cannot_wait)

@@ -23,6 +23,7 @@ class Draw(Struct, frozen=True, array_like=True):
     weight: Annotated[float, Meta(ge=0, le=1e6)] = 0  # while it is busy
     is_download: bool = False  # and could still be slowed
     falling: Amount = 0  # its kbps, times the part by which the price must fall in each second for it to keep them
+    cannot_wait: bool = False  # It plays a film, or is in a call.
 
 
 class Demand(Struct, frozen=True, array_like=True):

@@ -54,6 +54,7 @@ class Pricing:
         letters = self.exchange.step(now, {name: self._port(each) for name, each in self._interfaces.items()})
         for name, interface in self._interfaces.items():
             air, interface.is_priced = interface.neighbourhood, self.exchange.is_awake
+            interface.rooms = self.exchange.rooms(name, self.carried)
             air.households_ways = {way.neighbour for way in self.exchange.partners if way.port == name}
             air.loaded = {way.neighbour for way in self.exchange.busy if way.port == name}
         for name, to, note in letters:
@@ -75,6 +76,7 @@ class Pricing:
                 name: estimators[name].health.usual_delay_s
                 for name in interface.neighbourhood.loaded & estimators.keys()
             },
+            {name: each.borrowers + each.fragile for name, each in self.carried.items() if name in links},
         )
 
     def _route(self, address: bytes) -> Way | None:

@@ -56,6 +56,7 @@ class Port(Struct, frozen=True):
     sent_kbps: float = 0
     granted_kbps: Mapping[str, float] = {}  # to apps' streams
     waits_s: Mapping[str, float] = {}
+    streams: Mapping[str, int] = {}  # how many are running
 
 
 class Note(Struct, frozen=True, array_like=True):
@@ -86,6 +87,8 @@ class _Link:
     slope: float = 0
     weights: float = 0
     falling: float = 0
+    urgent_kbps: float = 0
+    urgent_weights: float = 0
     returning_kbps: float = 0
     demands: list[Demand] = field(default_factory=list)
 
@@ -95,6 +98,8 @@ class _Link:
         self.slope += own.slope
         self.weights += own.weight
         self.falling += own.falling
+        self.urgent_kbps += own.kbps * own.cannot_wait
+        self.urgent_weights += own.weight * own.cannot_wait
         self.returning_kbps += returning.kbps
 
 
@@ -134,6 +139,13 @@ class Exchange:
     def households_kbps(self, port: str) -> float:
         return sum(kbps for way, kbps in self.partners.items() if way.port == port)
 
+    def rooms(self, port: str, neighbours: Iterable[str]) -> dict[str, float]:
+        """The part of each of these links that upper layers should leave to households, if any."""
+        if not (self.is_awake and port in self._ports):
+            return {}
+        groups = {name: self.groups.get(self._group_of(Way(port, name))) for name in neighbours}
+        return {name: group.room.part for name, group in groups.items() if group and group.room.part}
+
     def ask(self, now: float, demands: Sequence[Demand]) -> list[Quote]:
         """For this relay's own gate."""
         self._take_demands(now, GATE, demands)
@@ -166,7 +178,7 @@ class Exchange:
             sendings |= (own := self._measure(seconds, name, port, links))
             if port.channel is not None:
                 sendings[Way(name, "")] = together(own.values())
-        self._reprice(seconds, sendings)
+        self._reprice(now, seconds, sendings)
         due = [name for name in ports if now + BEAT_S * self._has_news >= self._due_at.get(name, 0)]
         self._has_news = False
         return [letter for name in due for letter in self._letters(now, name, sendings, links)]
@@ -228,11 +240,14 @@ class Exchange:
                     link.slope,
                     link.weights,
                     link.falling,
+                    link.urgent_kbps,
+                    link.urgent_weights,
+                    port.streams.get(neighbour, 0),
                 )
                 sendings[way] = Sending(wait_s, *(each / kbps for each in rates))
         return sendings
 
-    def _reprice(self, seconds: float, sendings: Mapping[Way, Sending]) -> None:
+    def _reprice(self, now: float, seconds: float, sendings: Mapping[Way, Sending]) -> None:
         ways = set(map(self._group_of, sendings))
         self.groups = {way: self.groups.get(way) or AirPrice(is_shared=not way.neighbour) for way in ways}
         for way, group in self.groups.items():
@@ -240,6 +255,7 @@ class Exchange:
             known = {self._name, *heard}
             hidden = (each for note in heard.values() for sender, each in note.receiving if sender not in known)
             parts = *(sendings[each] for each in own), *(note.sending for note in heard.values()), *hidden
+            group.keep_room(now, together(parts))
             group.step(seconds, parts, is_near_unpriced=any(note.has_unpriced for note in heard.values()))
         before, self._tariffs = self._tariffs, {}
         for way in self.groups:
@@ -329,7 +345,9 @@ def _filled(note: Note, demands: Sequence[Demand], quoted: Mapping[Quote, Sequen
 
 def _both(one: Demand, other: Demand) -> Demand:
     pairs = (one.down, other.down), (one.up, other.up)
-    down, up = (replace(a, kbps=a.kbps + b.kbps, slope=a.slope + b.slope, falling=a.falling + b.falling) for a, b in pairs)
+    down, up = (
+        replace(a, kbps=a.kbps + b.kbps, slope=a.slope + b.slope, falling=a.falling + b.falling) for a, b in pairs
+    )
     return Demand(one.address, down, up, max(one.hops, other.hops))
 
 

@@ -14,6 +14,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import astuple, replace
 
 from airfare.model.quotes import ANY_KBPS, MAX_PRICE, Tariff
+from airfare.model.room import HouseholdsRoom
 
 GAIN = 0.3  # for each second. News and packets take over 3 s to cross seven slow hops and come back
 FASTEST_FALL = 1.0  # for each second. A price that holds nobody back may still be needed in a moment
@@ -58,6 +59,9 @@ class Sending(Struct, frozen=True, array_like=True):
     slope: Figure = 0  # of the households' airtime, against the price
     crowd: Figure = 0  # what one kbps for each busy household would take
     falling: Figure = 0  # the households' airtime, times the part by which their price must fall in each second
+    urgent: Figure = 0  # the part of the households' airtime that is for films and calls
+    urgent_crowd: Figure = 0  # as `crowd`, for those households
+    streams_crowd: Figure = 0  # and for apps' streams
 
 
 def together(parts: Collection[Sending]) -> Sending:
@@ -100,6 +104,7 @@ class AirPrice:
     def __init__(self, *, is_shared: bool) -> None:
         self.price = 0.0  # the utility of all the airtime, at the margin
         self.has_unpriced = False
+        self.room = HouseholdsRoom()
         first = FIRST_TARGET if is_shared else MOST_TARGET
         self.comfort, self.limit = Target(SHORT_WAIT_S, first), Target(LONG_WAIT_S, first)
         self._equal_kbps, self._free_below = ANY_KBPS, 0 if is_shared else FREE_WIRE
@@ -107,6 +112,9 @@ class AirPrice:
     @property
     def tariff(self) -> Tariff:
         return Tariff(self.price, self._equal_kbps)
+
+    def keep_room(self, now: float, sent: Sending) -> None:
+        self.room.follow(now, sent.urgent / min(self.limit.load, SENDERS_TARGET), sent.urgent_crowd, sent.streams_crowd)
 
     def step(self, seconds: float, senders: Collection[Sending], *, is_near_unpriced: bool) -> None:
         """A step is in proportion to the mean price of airtime on the households' paths.
