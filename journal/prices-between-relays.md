@@ -64,8 +64,8 @@ In the fluid model, 250 households behind three gates and seven hops of 150 ms s
 
 Stewards share the air only among streams. On `storm` an origin's film keeps 7.85 Mbps on a backup link of 10, and five households share the rest. The old gate's households were streams, and competed with it.
 
-`experiments/brake-borrowers-for-households.patch` holds the upper layers of streams that borrow to about two equal shares while households' air is dear. In one run `storm` had **88.0, 74.7, 0, 27, 15.7.** On `valley`, in a run that was slightly late, the worst player rose to 79.8.
-It is not landed, because streams are promised their own optimum, and households only what streams leave. I think that promise should change for films that borrow.
+A patch held the upper layers of streams that borrow to about two equal shares while households' air is dear. In one run `storm` had **88.0, 74.7, 0, 27, 15.7.** On `valley`, in a run that was slightly late, the worst player rose to 79.8.
+It was left out, because streams are promised their own optimum, and households only what streams leave. [A ceiling on upper layers](room-for-households.md) has since taken its place.
 
 ## What failed, and my wrong guesses
 
@@ -82,7 +82,6 @@ It is not landed, because streams are promised their own optimum, and households
 
 ## What remains
 
-- Decide on the brake above.
 - Release packets in batches. That gained 5 points on `ford` in an earlier prototype, but needs `netem slot`.
 - Prices do not cross plain routers between two relays, or pass between named rivals.
 - Acknowledgements' links are not probed, although their waits also slow a film.

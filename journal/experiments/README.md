@@ -74,7 +74,6 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 | `preempt-without-waiting.patch` | no preemption waits for a roll call, or for the other end of a link | [cutting-at-once](../cutting-at-once.md) |
 | `a-long-stand-in.patch` | a relay that stands in after a warning stays steward for 20 s | [a-rooftops-rules-in-the-lab](../a-rooftops-rules-in-the-lab.md) |
 | `settle-early.patch` | the Linux radio ends its first wait once every remembered neighbour has answered | [a-recovery-costs-what-has-changed](../a-recovery-costs-what-has-changed.md) |
-| `brake-borrowers-for-households.patch` | streams that borrow give up upper layers while households are short of air | [prices-between-relays](../prices-between-relays.md#a-film-from-the-origin) |
 
 The entries describe the rest.
 
