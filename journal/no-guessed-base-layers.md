@@ -31,4 +31,26 @@ A range with no index of its own used to be taken for a seek in a plain file, an
 
 Two guesses failed with ffmpeg's own files. Its WebM header states no duration, so the file's average is not known. And with a fragment for each frame, a segment's first index covers only its key frame, which booked far too much. All of a segment's indexes now count.
 
-One thing is still assumed. A screen that the origin remembers is taken to go on with its last title when it asks for a segment that no known title lists.
+## Whose segment it is
+
+Two guesses were left. A file that did not look like a segment was taken for a plain file, so an encrypted one got 500 kbps unless it was named `.ts`. And a segment was given to a title by nearness: the screen's title in the same folder, else its last title, else the ladder from before a restart, else the manifest with the most similar name.
+
+The first is now the other way round. A file is plain only if it begins with its own header, or as sound, and anything else that shows no rate is refused.
+
+| option for the second | result |
+| --- | --- |
+| Name the title in every segment's URL | Not built. Players that began before an upgrade have no such URLs, so a second rule would still be needed. |
+| Remember a hash of every listed file | Not built. A film has up to 30,000, and a channel's list changes every few seconds. |
+| Remember the manifest's URL, and read it again | Not built. Signed URLs expire, and the origin would keep tokens on its disk. |
+| **Remember each series of files** | Chosen. A track's paths differ only in a number, so a title has about ten series. A film's series has the range of its numbers. |
+
+`manifests/series.py` has the rule. It replaced the four guesses, the catalogue's copies of playlists, and the ladder that was read back from the relay.
+A file that no known series includes is measured, and so is the first file of each further series, since it may be of another title. That can raise the base layer of a player that climbs while its title is unknown. Too high a base layer can get a viewer refused, but it squeezes nobody.
+
+Wrong guesses:
+
+- The last number of a name is not always the segment's. ffmpeg adds that number to the playlist's name with no separator, so `ep1.m3u8` lists `ep10.ts` and `ep2.m3u8` lists `ep20.ts`. The playlist's name is now kept out of the number.
+- `$Time$` can be negative: ffmpeg wrote `1-1024.m4s` for the first sound.
+- Many tests asked for files of random bytes that no manifest listed, and so had relied on the guess. Their manifest now lists those files.
+
+Segments that are named by hashes are each a series. Their viewer remembers them all, but over 64 are not saved. After a restart they are measured until the player reads its playlist again.

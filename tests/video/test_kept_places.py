@@ -15,7 +15,7 @@ from tests.video.home import Home, fetch, in_a_loop, origin, server, until, unti
 from tests.video.test_interventions import TERMS, after_a_restart
 from tests.video.test_streams import NarrowPath, write_one_rendition
 from tests.video.test_true_bookings import last_base_kbps, server_of, write_lone_playlist
-from tests.video.titles import index_segment
+from tests.video.titles import index_segment, init
 
 
 @pytest.fixture
@@ -209,7 +209,7 @@ async def test_a_second_screen_gets_a_layer_although_the_path_has_no_room_for_th
 async def test_a_viewer_keeps_its_stream_while_the_server_hangs_in_the_middle_of_its_segment():
     async def half_a_file(request):
         response = web.StreamResponse(headers={"Content-Length": "10000000"})
-        await response.prepare(request), await response.write(bytes(1000)), await has_ended.wait()
+        await response.prepare(request), await response.write(init("low") + bytes(1000)), await has_ended.wait()
         return response
 
     has_ended = asyncio.Event()

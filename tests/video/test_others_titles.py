@@ -5,7 +5,7 @@ import pytest
 from airfare_video.manifests import dash, ts
 from airfare_video.packager import ffmpeg
 from tests.video.home import Home, in_a_loop, origin
-from tests.video.titles import MANIFEST
+from tests.video.titles import MANIFEST, replace_text
 
 FILM = MANIFEST.format(type="static")
 CODECS = [
@@ -47,6 +47,7 @@ async def test_no_hls_is_made_whose_sound_would_be_out_of_step(title):
 @in_a_loop
 async def test_segments_with_other_packagers_suffixes_are_served(title, name):
     (title / name).write_text("media")
+    replace_text(title / "manifest.mpd", (title / "manifest.mpd").read_text().replace("small.m4s", name))
     async with origin(title, Home()) as player:
         assert await (await player.get(f"/{name}")).text() == "media"
 

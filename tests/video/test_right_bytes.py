@@ -17,7 +17,7 @@ from airfare_video.packager import ffmpeg
 from airfare_video.sources import catalogue
 from airfare_video.viewers.chooser import Chooser
 from tests.video.home import Home, fetch, in_a_loop, links, origin, root, segments_of, server, until_told
-from tests.video.titles import MASTER, auto, box, replace_text, segment
+from tests.video.titles import MASTER, auto, box, init, replace_text, segment
 
 VLC = {"User-Agent": "VLC/3.0.21 LibVLC/3.0.21"}
 
@@ -178,14 +178,14 @@ async def test_a_restarted_origin_goes_on_serving_the_ranges_of_a_film_that_it_d
 
     (title / "parts").mkdir()
     for name in "picture", "sound":
-        (title / f"parts/{name}.mp4").write_bytes(bytes(range(100)))
+        (title / f"parts/{name}.mp4").write_bytes(film := init("low") + box(b"mdat", bytes(100)))
     async with server(files) as url, origin(url, Home()) as player:
         if way == "two at once":
             await asyncio.gather(part("picture"), part("sound"))
         else:
             await part("picture")
             await fetch(player, "/manifest.mpd", headers=VLC), await fetch(player, "/low-01.m4s", headers=VLC)
-        assert await part("picture") == await part("sound") == bytes(range(10, 20))
+        assert await part("picture") == await part("sound") == film[10:20]
 
 
 def transport_stream(path, length_s, options=""):

@@ -26,7 +26,7 @@ from airfare_video.viewers.bookings import Bookings
 from airfare_video.viewers.interventions import Interventions, Names
 from airfare_video.viewers.unread import UnreadStreams
 from tests.video.home import Home, _reply, fetch, in_a_loop, origin, root, server, until, until_told
-from tests.video.titles import MANIFEST, segment, write_title
+from tests.video.titles import MANIFEST, segment, transport_stream, write_title
 
 PLACES = Places(proxies=[ip_network("127.0.0.1")])
 """The test speaks for viewers at many addresses."""
@@ -52,7 +52,7 @@ async def test_one_households_odd_ladder_does_not_keep_everybodys_streams_runnin
 
     async def transcoder(request):
         if request.path.endswith(".ts"):
-            return web.Response(text="a segment")
+            return web.Response(body=transport_stream())
         variant = f"#EXT-X-STREAM-INF:BANDWIDTH={request.query['VideoBitrate']},RESOLUTION=320x180"
         return web.Response(text=f"#EXTM3U\n{variant}\nmain.m3u8?{request.query_string}\n")
 

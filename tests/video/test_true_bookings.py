@@ -190,14 +190,6 @@ async def test_a_range_that_shows_no_rate_is_served_only_as_a_seek_in_a_plain_fi
         assert (await player.head(f"/{name}", headers={"Range": "bytes=1001-4000"})).status == status
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an encrypted segment is known only by the suffix .ts")
-@in_a_loop
-async def test_an_encrypted_segment_of_mp4_is_not_booked_at_a_guess(tmp_path):
-    (tmp_path / "encrypted.m4s").write_bytes(bytes(5000))
-    async with server_of(tmp_path) as url, origin(url, Home(), terms=TERMS) as player:
-        assert (await player.get("/encrypted.m4s", headers={"Range": "bytes=1001-4000"})).status == 404
-
-
 @pytest.mark.parametrize("name", ["low-02.m4s", "encrypted.ts"])
 @in_a_loop
 async def test_a_segment_that_shows_no_rate_is_turned_away_if_nobody_remembers_its_title(title, name):

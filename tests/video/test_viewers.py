@@ -10,7 +10,7 @@ from airfare_video.viewers import reservation
 from airfare_video.viewers.audience import REVIEW_S
 from airfare_video.viewers.booking import Status, Terms
 from tests.video.home import Home, fetch, in_a_loop, origin, server, until, until_told
-from tests.video.titles import segment, write_title
+from tests.video.titles import box, init, segment, write_title
 
 
 async def report(player):
@@ -140,7 +140,7 @@ async def test_a_player_that_goes_back_from_a_film_to_a_plain_file_is_not_held(t
         return web.FileResponse(tmp_path / request.match_info["name"])
 
     monkeypatch.setattr("airfare_video.viewers.household.BETWEEN_SEGMENTS_S", 0)
-    (tmp_path / "clip.mp4").write_bytes(bytes(1000))
+    (tmp_path / "clip.mp4").write_bytes(init("low") + box(b"mdat", bytes(1000)))
     manifest = write_title(tmp_path / "film") / "manifest.mpd"
     rates = manifest.read_text().replace("340000", "100000").replace("740000", "200000")
     manifest.write_text(rates.replace("3100000", str(top_bps)))

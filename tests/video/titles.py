@@ -15,6 +15,7 @@ MANIFEST = """<MPD xmlns="urn:mpeg:dash:schema:mpd:2011" type="{type}" availabil
       media="$RepresentationID$-$Number%02d$.m4s">
     <SegmentTimeline><S t="0" d="20" r="7"/><S d="5"/></SegmentTimeline>
   </SegmentTemplate>
+  <SegmentList><SegmentURL media="small.m4s"/><SegmentURL media="large.m4s"/></SegmentList>
   <AdaptationSet mimeType="video/mp4" codecs="avc1.64001f">
     <Representation id="high" bandwidth="3100000" width="1280" height="720"/>
     <Representation id="low" bandwidth="340000" width="480" height="270"/>

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-CLUSTER = bytes.fromhex("1f43b675")
+HEADER, CLUSTER = bytes.fromhex("1a45dfa3"), bytes.fromhex("1f43b675")
 
 _PARENTS = CLUSTER, *map(bytes.fromhex, ("18538067", "1549a966", "a0"))  # with Segment, Info and BlockGroup
 _SCALE, _CLUSTER_TIME, *_BLOCKS = map(bytes.fromhex, ("2ad7b1", "e7", "a1", "a3"))

@@ -36,6 +36,7 @@ class Manifests:
             playlist = await self._titles.renditions(ask, title).playlist(name.track or 0)
             viewer = self._titles.viewer(ask, title)
             text = await playlists.write(ask, viewer, playlist, name.track is None, bool(self._titles.town))
+            await self._titles.note_files(ask, viewer, title.ref)
             return viewer, text
         if not title.renditions and not names.is_auto(ask.ref):
             viewer = await self._titles.viewer_of_file(ask)
@@ -45,6 +46,7 @@ class Manifests:
             text, mark, obstacle = await (self._dash(ask, title) if is_dash else self._multivariant(ask, title))
             viewer = self._titles.viewer(ask, title, mark)
             viewer.obstacle = obstacle or (viewer.obstacle if viewer.player else "")
+        await self._titles.note_files(ask, viewer, title.ref)
         if not ask.is_from_village:  # A village asks for its stream with its first segment.
             ask.household.open(viewer)
         return viewer, text

@@ -12,14 +12,12 @@ from yarl import URL
 
 from airfare.model.ladder import Ladder
 from airfare_video.errors import Missing, VideoError
-from airfare_video.manifests import hls, names
+from airfare_video.manifests import hls, names, series
 from airfare_video.manifests.names import Mark, Role, TrackName
 from airfare_video.manifests.title import (
     HEADROOM,
     Part,
     Title,
-    Track,
-    folders_of,
     path_of,
     rates_from,
     suffix_of,
@@ -29,22 +27,26 @@ from airfare_video.origin import players
 from airfare_video.origin.asking import AS_IS, FROM_VILLAGE, IN_TOWN, Ask
 from airfare_video.origin.villages import Villages
 from airfare_video.sources.catalogue import Catalogue
-from airfare_video.sources.folder import Folder
 from airfare_video.sources.renditions import Chosen, Renditions
-from airfare_video.sources.source import Body
+from airfare_video.sources.source import SUBTITLES, Body
 from airfare_video.tasks import Result, in_thread
 from airfare_video.viewers.bid import Bid
 from airfare_video.viewers.viewer import Viewer
 
 MAX_SEARCHED = 16
 """Of the manifests in one folder, those with the most similar names are searched for a file."""
+MAX_SAVED_SERIES = 64
+"""Of one manifest. With more, its segments are not named by numbers, and only their viewer remembers them."""
 FILES_TO_MEASURE = 6
-"""Of a title that is not known. The first few may be of its sound, or be initialization segments."""
+"""Of a title that is not known, besides the first of each series. The first few may be of a quiet scene."""
+UNKNOWN = "/"
+"""The ref of the title that stands for all of a screen's files that no known manifest lists."""
 
 
 class Watched(NamedTuple):
     title_checksum: int
     ladder: Ladder
+    numbers: series.Numbers = series.ANY_NUMBER  # if it is remembered by a series
 
 
 class Titles:
@@ -57,7 +59,7 @@ class Titles:
         self.catalogue = catalogue
         self._villages = villages
         self._memory = memory
-        """It has each screen's ladders by their folders and playlists, since a resuming player reads no manifest."""
+        """It has each screen's ladders by their playlists and series, since a resuming player reads no manifest."""
 
     async def answer(self, attempt: Callable[[], Awaitable[Result]]) -> Result:
         return await attempt()
@@ -110,102 +112,129 @@ class Titles:
         player = ask.mark.player if ask.mark else ""
         title = title.main_picture if mark else title
         viewer = ask.household.viewer(ask.screen, player, title, partial(Bid.of_player, headroom=headroom))
-        for path in *_playlists(title)[:MAX_SEARCHED], title.folder:
+        for path in [*_playlists(title)[:MAX_SEARCHED], path_of(title.ref)] if title.renditions else ():
             key = _key(ask, path, is_higher_variant=path in _higher_variants(title))
             self._memory.put(key, Watched(title.checksum, viewer.bid.ladder))
         return viewer
 
+    async def note_files(self, ask: Ask, viewer: Viewer, ref: str) -> None:
+        """The viewer's player has been told of the files in that manifest, or playlist of segments."""
+        title = viewer.title
+        is_hls_title = bool(title.renditions) and suffix_of(ref) != ".mpd"
+        if title.ref == UNKNOWN or (is_hls_title and (ask.mark or ref == title.ref)):  # A mark names its title itself.
+            return
+        with suppress(VideoError):
+            self._note(ask, viewer, ref, await self.catalogue.series(ref, ask.credentials))
+
+    def _note(self, ask: Ask, viewer: Viewer, ref: str, listed: series.Listed) -> None:
+        viewer.note_files(path_of(ref), listed)
+        for name, numbers in listed.items() if len(listed) <= MAX_SAVED_SERIES else ():
+            self._memory.put(_key(ask, name), Watched(viewer.title.checksum, viewer.bid.ladder, numbers))
+
     async def viewer_of_file(self, ask: Ask) -> Viewer:
-        """For a request for a segment, or for a playlist of segments. It need not say which title it belongs to."""
-        find_manifest = partial(self.catalogue.source.manifests_near, ask.ref)  # It raises for a file of no title.
-        if title := await self._marked_title(ask):
-            if not ask.ref.startswith(title.folder):
-                await in_thread(find_manifest)
-            return self.viewer(ask, title)
-        around = [each for each in ask.household.viewers_at(ask.screen) if ask.ref.startswith(each.title.folder)]
-        if suffix_of(ask.ref) == ".m3u8":  # Each lone playlist is a title of its own.
-            around = [each for each in around if _may_play(ask, each.title)]
-        if around:
-            return await self._measured(ask, await self._nearest(ask, around))
+        """For a request for a segment, or for a playlist of segments. It need not say which title it belongs to.
+
+        A file is booked with a title only if that lists it. Any other is measured, or else refused.
+        """
+        find_manifests = partial(self.catalogue.source.manifests_near, ask.ref)  # It raises for a file of no title.
+        title = await self._marked_title(ask)
+        viewer = self.viewer(ask, title) if title and ask.ref.startswith(title.folder) else _known_lister(ask)
+        if viewer and ask.ref.startswith(viewer.title.folder):
+            return viewer
+        manifests = await in_thread(find_manifests)  # A film has 30,000 files.
+        if viewer := self.viewer(ask, title) if title else viewer:
+            return viewer
+        manifests = sorted(manifests, key=lambda ref: -len(commonprefix([ref, ask.ref])))[:MAX_SEARCHED]  # noqa: RUF071
+        if suffix_of(ask.ref) == ".m3u8":
+            return await self._viewer_of_playlist(ask, manifests)
+        return await self._viewer_of_segment(ask, manifests)
+
+    async def _viewer_of_playlist(self, ask: Ask, manifests: list[str]) -> Viewer:
         if title := await self._title_of_variant(ask):
             return self.viewer(ask, title)
-        manifests = await in_thread(find_manifest)  # A film has 30,000 files.
-        if manifests and (title := await self._title_that_lists(ask, manifests)):
-            return self.viewer(ask, title)
-        return await self._viewer_without_manifest(ask)
+        for ref in manifests:
+            with suppress(VideoError):
+                if _may_play(ask, title := await self.read(ask, ref)):
+                    return self.viewer(ask, title)
+        if watched := await self._watched_before_pause(ask):
+            return self._resumed(ask, watched)
+        if self.catalogue.source.transcodes:  # A sample would start several transcodings, so its segments are measured.
+            return self.viewer(ask, _unknown_title(ask))
+        return await self._viewer_of_lone_playlist(ask, ask.ref)
 
-    async def _nearest(self, ask: Ask, viewers: list[Viewer]) -> Viewer:
-        """Of several in the file's nearest folder, the one whose title lists it, or else the first."""
-        folder = max((each.title.folder for each in viewers), key=len)
-        nearest = [each for each in viewers if each.title.folder == folder]
-        watching = [each for each in nearest if each in ask.household.watching]
-        is_remote = bool(watching) and not isinstance(self.catalogue.source, Folder)
-        if len({each.title.ref for each in nearest}) > 1 and (is_remote or not self.catalogue.source.transcodes):
-            for viewer in nearest[:MAX_SEARCHED]:
-                with suppress(VideoError):
-                    if await self._lists(ask, viewer.title, may_ask=not is_remote):
-                        return viewer
-        return watching[0] if is_remote else nearest[0]
-
-    async def _lists(self, ask: Ask, title: Title, may_ask: bool = True) -> bool:
-        """A server is too slow to ask for each segment."""
-        if suffix_of(ask.ref) == ".m3u8":
-            return _may_play(ask, title)
-        if not may_ask:
-            return await self.catalogue.is_known_to_list(title, ask.ref)
-        title = title if title.renditions else replace(title, sounds=(Track(0, title.ref),))
-        return await self.renditions(ask, title).track_of(Part(ask.ref)) is not None
-
-    async def _viewer_without_manifest(self, ask: Ask) -> Viewer:
-        """The playlist is a title by itself, or this origin has restarted since the player read its manifest."""
-        watched = await self._watched_before_pause(ask)
-        known = ask.household.viewers_at(ask.screen)
-        if listers := [each for each in known if _may_play(ask, each.title)]:
-            return listers[0]
-        is_playlist = suffix_of(ask.ref) == ".m3u8"  # A segment may end a pause, but this may open another title.
-        if watched and (is_playlist or not any(each.title.renditions for each in known)):
-            # All the tracks of that title share one viewer.
-            resumed = (each.title for each in known if each.title.checksum == watched.title_checksum)
-            title = replace(_title_with(ask.ref, watched.ladder), stands_for=watched.title_checksum)
-            return self.viewer(ask, next(resumed, title))
-        if is_playlist and not self.catalogue.source.transcodes:
-            return await self._viewer_of_lone_playlist(ask)
-        earlier = None if known else await ask.household.reservation.ladder_before_restart(not is_playlist)
-        if viewers := ask.household.viewers_at(ask.screen):  # Another request may have made one meanwhile.
-            return await self._measured(ask, viewers[0])
-        if earlier:
-            return self.viewer(ask, _title_with(ask.ref, earlier))
-        title = Title(ask.ref, (), files_to_measure=FILES_TO_MEASURE)
-        kbps = await self._kbps_of_file(ask)
-        viewers = ask.household.viewers_at(ask.screen)  # likewise
-        return self._with_file_of(kbps, ask, viewers[0].title if viewers else title)
-
-    async def _measured(self, ask: Ask, viewer: Viewer) -> Viewer:
-        if not viewer.title.files_to_measure:
+    async def _viewer_of_segment(self, ask: Ask, manifests: list[str]) -> Viewer:
+        """No viewer has been told of it. Its player may have read its manifest before a pause, or before a restart."""
+        if not manifests and (watched := self._watched_with_segment(ask)):
+            return self._resumed(ask, watched)
+        unknown = ask.household.find(ask.screen, UNKNOWN)
+        name, _ = series.of_path(path_of(ask.ref))
+        is_measured = unknown is not None and name in unknown.files
+        if not is_measured and (viewer := await self._search(ask, manifests)):
             return viewer
-        kbps = await self._kbps_of_file(ask)
-        return self._with_file_of(kbps, ask, viewer.title)
+        if unknown and is_measured and not unknown.title.files_to_measure:
+            return unknown
+        return await self._measured(ask, name)
 
-    async def _kbps_of_file(self, ask: Ask) -> int:
+    async def _search(self, ask: Ask, manifests: list[str]) -> Viewer | None:
+        """Asks the source whether a title nearby lists the segment."""
+        known = [each.title for each in ask.household.viewers_at(ask.screen) if each.title.renditions]
+        nearby = [each.ref for each in known if ask.ref.startswith(each.folder)]
+        for ref in dict.fromkeys([*nearby[:MAX_SEARCHED], *manifests]):
+            with suppress(VideoError):
+                title = next((each for each in known if each.ref == ref), None) or await self.read(ask, ref)
+                if found := await self._list_with_segment(ask, title):
+                    is_lone = not title.renditions
+                    viewer = await self._viewer_of_lone_playlist(ask, ref) if is_lone else self.viewer(ask, title)
+                    if viewer.title.ref != UNKNOWN:
+                        self._note(ask, viewer, *found)
+                        return viewer
+        return None
+
+    async def _list_with_segment(self, ask: Ask, title: Title) -> tuple[str, series.Listed] | None:
+        readings = series.readings(ask.ref)
+        for ref in _playlist_refs(title)[:MAX_SEARCHED] or [title.ref]:
+            with suppress(VideoError):
+                if _lists(listed := await self.catalogue.series(ref, ask.credentials), readings):
+                    return ref, listed
+        return None
+
+    def _watched_with_segment(self, ask: Ask) -> Watched | None:
+        if ask.mark and (watched := self._memory.get(_key(ask, path_of(ask.mark.title)), Watched)):
+            return watched
+        for name, number in series.readings(ask.ref):
+            if (watched := self._memory.get(_key(ask, name), Watched)) and series.includes(watched.numbers, number):
+                return watched
+        return None
+
+    def _resumed(self, ask: Ask, watched: Watched) -> Viewer:
+        """All the tracks of that title share one viewer."""
+        known = [each for each in ask.household.viewers_at(ask.screen) if each.title.checksum == watched.title_checksum]
+        if known:
+            return next((each for each in known if each in ask.household.watching), known[0])
+        return self.viewer(ask, replace(_title_with(ask.ref, watched.ladder), stands_for=watched.title_checksum))
+
+    async def _measured(self, ask: Ask, name: str) -> Viewer:
+        """A player with no manifest is booked at the highest rate of its files, since it may have no lower."""
         part = Part(ask.ref, ask.mark.byte_range) if ask.mark and ask.mark.byte_range else ask.part
-        return 0 if suffix_of(ask.ref) == ".m3u8" else await self.catalogue.samples.of_file(part, ask.credentials)
+        kbps = await self.catalogue.samples.of_file(part, ask.credentials)
+        if suffix_of(ask.ref) in SUBTITLES and (known := ask.household.viewers_at(ask.screen)):
+            return known[0]  # They take next to nothing.
+        title = _unknown_title(ask)
+        if kbps:
+            rates = rates_from(max((kbps, *title.assumed_kbps[:1])))
+            title = replace(title, assumed_kbps=rates, files_to_measure=max(0, title.files_to_measure - 1))
+        viewer = self.viewer(ask, title)
+        if kbps:
+            viewer.note_files(name, {})  # Once enough files have been measured, no more of this series are.
+        return viewer
 
-    def _with_file_of(self, kbps: int, ask: Ask, title: Title) -> Viewer:
-        """A player with no manifest is booked at the highest rate of its first files, since it may have no lower."""
-        if title.files_to_measure:
-            kbps = max((kbps, *title.assumed_kbps[:1]))
-            rates = rates_from(kbps) if kbps else ()
-            title = replace(title, assumed_kbps=rates, files_to_measure=title.files_to_measure - 1)
-        return self.viewer(ask, title)
-
-    async def _viewer_of_lone_playlist(self, ask: Ask) -> Viewer:
+    async def _viewer_of_lone_playlist(self, ask: Ask, ref: str) -> Viewer:
         """One with no segment yet is measured at its next reading, since it has no video to send until then."""
-        kbps = (await self.catalogue.samples.of(ask.ref, ask.ref, ask.credentials)).latest_kbps
+        kbps = (await self.catalogue.samples.of(ref, ref, ask.credentials)).latest_kbps
         known = ask.household.viewers_at(ask.screen)
-        same = next((each.title for each in known if path_of(each.title.ref) == path_of(ask.ref)), Title(ask.ref, ()))
-        if not kbps:
-            return known[0] if known else self.viewer(ask, same)
-        kbps = max((kbps, *same.assumed_kbps[:1]))  # A quiet scene does not lower a channel's base layer.
+        same = next((each.title for each in known if path_of(each.title.ref) == path_of(ref)), Title(ref, ()))
+        if not (kbps := max((kbps, *same.assumed_kbps[:1]))):  # A quiet scene does not lower a channel's base layer.
+            return self.viewer(ask, _unknown_title(ask))
         return self.viewer(ask, replace(same, assumed_kbps=rates_from(kbps)))
 
     async def _title_of_variant(self, ask: Ask) -> Title | None:
@@ -217,27 +246,10 @@ class Titles:
 
     async def _watched_before_pause(self, ask: Ask) -> Watched | None:
         """Only a live player resumes with a playlist. Whoever begins with a film's has opened that by itself."""
-        is_playlist = suffix_of(ask.ref) == ".m3u8"
-        paths = [path_of(ask.ref)] if is_playlist else folders_of(ask.ref)
-        keys = [_key(ask, path, is_higher_variant=ask.variant_of is not None) for path in paths]
-        watched = next(filter(None, (self._memory.get(key, Watched) for key in keys)), None)
-        is_film = (
-            watched
-            and is_playlist
-            and not ask.variant_of
-            and hls.END in await self.catalogue.read(Part(ask.ref), ask.credentials)
-        )
-        return None if is_film else watched
-
-    async def _title_that_lists(self, ask: Ask, manifests: list[str]) -> Title | None:
-        """If none is found to list a segment, it is the one whose name is most like the segment's."""
-        manifests = sorted(manifests, key=lambda ref: -len(commonprefix([ref, ask.ref])))  # noqa: RUF071
-        is_playlist = suffix_of(ask.ref) == ".m3u8"
-        for ref in manifests[:MAX_SEARCHED] if len(manifests) > 1 or is_playlist else ():
-            with suppress(VideoError):
-                if await self._lists(ask, title := await self.read(ask, ref)):
-                    return title
-        return None if is_playlist else await self.read(ask, manifests[0])
+        watched = self._memory.get(_key(ask, path_of(ask.ref), is_higher_variant=ask.variant_of is not None), Watched)
+        if watched and not ask.variant_of and hls.END in await self.catalogue.read(Part(ask.ref), ask.credentials):
+            return None
+        return watched
 
     def open_file(self, ask: Ask, title: Title, part: Part) -> AbstractAsyncContextManager[Body]:
         return self.catalogue.source.open(part, ask.credentials)
@@ -265,7 +277,35 @@ class Titles:
         return known.title if known else None
 
 
-def _key(ask: Ask, path: str, is_higher_variant: bool) -> tuple[str | None, ...]:
+def _known_lister(ask: Ask) -> Viewer | None:
+    """The screen's viewer whose title lists the file. A server may tell titles apart only by their queries."""
+    viewers = ask.household.viewers_at(ask.screen)
+    if suffix_of(ask.ref) == ".m3u8":
+        titles = {each.title.ref for each in viewers if _may_play(ask, each.title)}
+    else:
+        readings = series.readings(ask.ref)
+        titles = {each.title.ref for each in viewers if any(_lists(listed, readings) for listed in each.files.values())}
+
+    def likeness(viewer: Viewer) -> tuple[int, bool]:
+        return len(_parameters(viewer.title.ref) & _parameters(ask.ref)), viewer in ask.household.watching
+
+    return max((each for each in viewers if each.title.ref in titles), key=likeness, default=None)
+
+
+def _lists(listed: series.Listed, readings: list[tuple[str, int]]) -> bool:
+    return any(series.includes(listed.get(name), number) for name, number in readings)
+
+
+def _parameters(ref: str) -> set[str]:
+    return set(filter(None, ref.partition("?")[2].split("&")))
+
+
+def _unknown_title(ask: Ask) -> Title:
+    viewer = ask.household.find(ask.screen, UNKNOWN)
+    return viewer.title if viewer else Title(UNKNOWN, (), files_to_measure=FILES_TO_MEASURE)
+
+
+def _key(ask: Ask, path: str, is_higher_variant: bool = False) -> tuple[str | None, ...]:
     place = ask.household.reservation.place
     return place.address, place.relay, ask.screen, f"{path}?{names.VARIANT_OF}" if is_higher_variant else path
 
@@ -274,9 +314,13 @@ def _title_with(ref: str, ladder: Ladder) -> Title:
     return Title(ref, (), assumed_kbps=tuple(max(1, int(kbps / HEADROOM)) for kbps, _ in ladder))
 
 
-def _playlists(title: Title) -> list[str]:
+def _playlist_refs(title: Title) -> list[str]:
     playlists = *(track.playlist for track in title.tracks), *title.spare_playlists
-    return [path_of(each) for each in playlists if isinstance(each, str)]
+    return [each for each in playlists if isinstance(each, str)]
+
+
+def _playlists(title: Title) -> list[str]:
+    return [path_of(each) for each in _playlist_refs(title)]
 
 
 def _higher_variants(title: Title) -> set[str]:

@@ -99,6 +99,9 @@ class VillageTitles(Titles):
             await asyncio.sleep(POLL_S)
         raise self._sent_to_town(ask)
 
+    async def note_files(self, ask: Ask, viewer: Viewer, ref: str) -> None:
+        """Its cache has every channel's lists."""
+
     @asynccontextmanager
     async def open_file(self, ask: Ask, title: Title, part: Part) -> AsyncIterator[Body]:
         renditions = self.renditions(ask, title)

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import re
 import time
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
@@ -12,7 +13,7 @@ from itertools import compress
 from airfare_video.errors import CannotAdapt, Missing
 from airfare_video.manifests import hls, mp4, ts, webm
 from airfare_video.manifests.title import MAX_MEDIA_KBPS, Locate, Part, path_of, suffix_of
-from airfare_video.sources.source import Source
+from airfare_video.sources.source import SUBTITLES, Source
 from airfare_video.tasks import in_thread
 
 MAX_SAMPLED = 1000
@@ -22,6 +23,8 @@ SAMPLED_FRESH_S, SAMPLED_KEPT_S = 20.0, 600.0
 """How often a playlist is read again; and for how long a measurement counts."""
 FRAGMENTS = b"styp", b"sidx", b"moof", b"emsg", b"prft"
 """The boxes with which a segment of MP4 can begin. A file that plays by itself begins with `ftyp`."""
+SOUNDS = ".aac", ".ac3", ".ec3", ".mp3"
+_BEGINS_SOUND = re.compile(rb"ID3|\xff[\xe0-\xff]|\x0b\x77")  # a tag, or the sync word of MPEG's audio or of AC-3
 UNKNOWN_RATE = "The video's server cannot tell what bitrate this part needs. Open the video again."
 
 
@@ -69,13 +72,13 @@ class Samples:
         return sample
 
     async def of_file(self, part: Part, headers: Mapping[str, str]) -> int:
-        """The kbps of a segment, by its own index or time stamps. It is 0 for what is no segment of video.
+        """The kbps of a segment, by its own index or time stamps. It is 0 for a file that is shown to be no segment.
 
-        Raises Missing for a segment that has neither, such as an encrypted one.
+        Raises Missing for any other file, such as an encrypted one.
         """
         async with self._source.open(part, headers) as body:
             head = await body.peek(3 * ts.PACKET_BYTES)
-            content = await body.peek(MAX_COUNTED_BYTES) if _is_a_segment(part.ref, head) else head
+            content = await body.peek(MAX_COUNTED_BYTES) if _is_a_segment(head) else head
         size, duration_s = await in_thread(partial(_stated, content))
         if duration_s:
             return _kbps(size, duration_s)
@@ -85,7 +88,7 @@ class Samples:
             kbps = await in_thread(partial(_kbps_of_range, part.ref, beginning, content))
         else:
             is_tiny = part.byte_range and len(head) < 3 * ts.PACKET_BYTES  # Safari first asks for two bytes.
-            kbps = None if _is_a_segment(part.ref, head) and not is_tiny else 0
+            kbps = 0 if is_tiny or _is_no_segment(part.ref, head) else None
         if kbps is None:
             raise Missing(UNKNOWN_RATE)
         return kbps
@@ -106,10 +109,16 @@ class Samples:
         return None
 
 
-def _is_a_segment(ref: str, head: bytes) -> bool:
-    """Whether it is video that cannot play by itself. An encrypted one is known only by its name."""
-    is_ts = ts.is_transport_stream(head) or suffix_of(ref) == ".ts"
-    return is_ts or head[4:8] in FRAGMENTS or head.startswith(webm.CLUSTER)
+def _is_a_segment(head: bytes) -> bool:
+    """Whether it begins as video that cannot play by itself."""
+    return ts.is_transport_stream(head) or head[4:8] in FRAGMENTS or head.startswith(webm.CLUSTER)
+
+
+def _is_no_segment(ref: str, head: bytes) -> bool:
+    """Whether it begins as a plain file, an initialization segment, sound alone or subtitles."""
+    if suffix_of(ref) in SOUNDS:
+        return bool(_BEGINS_SOUND.match(head))
+    return suffix_of(ref) in SUBTITLES or mp4.has_own_header(head) or head.startswith(webm.HEADER)
 
 
 def _kbps_of_range(ref: str, beginning: bytes, content: bytes) -> int | None:
@@ -122,7 +131,7 @@ def _kbps_of_range(ref: str, beginning: bytes, content: bytes) -> int | None:
         size, duration_s = len(content), webm.duration_s(beginning, content)
     elif mp4.is_fragmented(beginning):  # If its first fragment cannot be read either, its segments are encrypted.
         return 0 if b"moof" in beginning or b"sidx" in beginning else None
-    elif ts.is_transport_stream(beginning[: 3 * ts.PACKET_BYTES]) or not _is_a_segment(ref, beginning):
+    elif ts.is_transport_stream(beginning[: 3 * ts.PACKET_BYTES]) or _is_no_segment(ref, beginning):
         return 0
     else:  # It is the rest of a segment whose download was interrupted.
         size, duration_s = _stated(beginning)

@@ -183,13 +183,6 @@ class Bookings:
         task.add_done_callback(lambda _: self._last_looks.pop(name))
         return task
 
-    async def ladder_before_restart(self, place: Place, even_if_left: bool) -> Ladder | None:
-        """That of the household's last stream from an earlier run, unless it has stopped watching since."""
-        if self._startup:
-            await self._startup.listed()
-        its = self._interventions[Recipient.at(place.address, place.to)]
-        return its.earlier_ladder if even_if_left or not its.earlier_viewing.was_left else None
-
     def screens_before_restart(self, booking: Booking) -> tuple[int, ...]:
         its = self._interventions[booking.recipient]
         return its.earlier_viewing.screens if its.is_returning else ()

@@ -143,7 +143,7 @@ class Interventions:
         self._names.serial = max(self._names.serial, serial)
         viewing = self._memory.get(original_of(session.stream.name), Viewing) or Viewing()
         if serial > its.earlier_serial and not session.stream.name.startswith(self._names.of_this_run):
-            its.earlier_ladder, its.earlier_serial = session.stream.ladder, serial
+            its.earlier_serial = serial
             its.earlier_viewing, its.earlier_asked_at = viewing, session.stream.asked_at
             has_ended = viewing.was_left or is_operators_stop(session.grant)
             its.expected_until = -math.inf if has_ended else time.monotonic() + RETURN_S
@@ -184,7 +184,7 @@ class Interventions:
         self._names.serial += 1
         its = self[recipient]
         its.limit, its.has_left = Limit(2 * self._names.serial), True
-        its.earlier_ladder, its.earlier_serial = None, self._names.serial
+        its.earlier_serial = self._names.serial
         its.expected_until = -math.inf
         if its.last_name:
             self._memory.put(its.last_name, Viewing(was_left=True))

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from airfare.model.ladder import Kbps
+from airfare_video.manifests.series import Listed
 from airfare_video.manifests.title import Title
 from airfare_video.viewers.bid import Bid
 from airfare_video.viewers.chooser import Chooser
@@ -17,6 +18,8 @@ USE_MEMORY_S = 10.0
 """The time constant of the average rate at which a viewer fetches."""
 PLAYLISTS_AT_ONCE = 3
 """Those of picture, sound and subtitles can wait to be sent without using one of their household's turns."""
+MAX_LISTS = 32
+"""The manifests and playlists whose files a viewer remembers."""
 BUSY_SHARE = 0.5
 """A viewer that uses this much of its grant may be limited by it, and so asks for all that it could use."""
 ROOM_TO_CLIMB = 3.0
@@ -28,6 +31,7 @@ class Viewer:
         self.screen = screen  # its name; empty for all of an address's players that give none
         self.player = ""  # the name in its mark, if it is steered
         self.title = title
+        self.files: dict[str, Listed] = {}  # by the path of the manifest or playlist that told its player of them
         self.bid = bid
         self.chooser = Chooser()
         self.throughput = Throughput()  # measured only while it has no grant and no fixed rate
@@ -61,6 +65,12 @@ class Viewer:
     def checksum(self, folder: str) -> int:
         """Tells it from its household's other viewers after a restart, given the folder of its title."""
         return zlib.crc32(ascii((self.screen, self.player, folder)).encode())
+
+    def note_files(self, path: str, listed: Listed) -> None:
+        self.files.pop(path, None)
+        self.files[path] = listed
+        if len(self.files) > MAX_LISTS:
+            del self.files[next(iter(self.files))]
 
     @contextmanager
     def holding(self) -> Iterator[None]:
