@@ -101,9 +101,12 @@ async def starts_while_a_home_restarts(stage: Stage) -> None:
             await asyncio.gather(stage.saboteur.crash(["a"], 0), asyncio.sleep(RESUME_S), *intruders)
 
 
-@on(mesh(*chain("abcd"), link("de", 0.8), *chain("efg")))
+@on(mesh(*chain("abcd"), link("de", 0.8), *chain("efg"), link("ax"), link("ay")))
 async def start_behind_a_lost_start(stage: Stage) -> None:
-    """The relays beyond a crash keep a seat for a start that is never admitted. The next must not be refused for it."""
+    """The relays beyond a crash keep a seat for a start that is never admitted. The next must not be refused for it.
+
+    The home has further neighbours, since it answers no start while its only replica is dead.
+    """
     for trial, crash_after_s in enumerate([0.7, 0.9, 1.1]):
         lost = asyncio.create_task(stage.start(f"lost{trial}", "a", "e", BASE_ONLY))
         await asyncio.sleep(crash_after_s)

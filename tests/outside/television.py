@@ -38,11 +38,18 @@ async def greedy_viewer_through_a_fade(stage: Stage) -> None:
     received: list[tuple[float, int]] = []
     grants: list[tuple[float, float]] = []
 
+    async def get(path: str) -> bytes:
+        whole = b""
+        async with web.opened(spare_port(stage), "GET", f"/film/{path}", headers=_from("10.0.0.1")) as (_, body):
+            while data := await body.read(2**16):
+                received.append((stage.now(), len(data)))
+                whole += data
+        return whole
+
     async def fetch() -> None:
-        for path in "manifest.m3u8", "high.m3u8", *(f"high-{n}.ts" for n in range(60)):
-            async with web.opened(spare_port(stage), "GET", f"/film/{path}", headers=_from("10.0.0.1")) as (_, body):
-                while data := await body.read(2**16):
-                    received.append((stage.now(), len(data)))
+        best = (await get("manifest.m3u8")).decode().split()[-1]  # Opened by itself, it would be the base layer.
+        for path in best, *(f"high-{n}.ts" for n in range(60)):
+            await get(path)
 
     async def poll() -> None:
         while True:
