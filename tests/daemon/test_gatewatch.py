@@ -16,7 +16,7 @@ def test_a_learned_limit_outlasts_a_restart_of_the_gate_but_not_the_end_of_its_f
     monkeypatch, first_delay_ms, expected
 ):
     watch, told = gatewatch.GateWatch(), []
-    watch.on_limits = lambda limits: told.append(limits["north"] / 1000)
+    watch.on_limits = lambda limits, _: told.append(limits["north"] / 1000)
     for now, mbps, delay_ms in (0, 6, 0), (3, 16, first_delay_ms), (5, 16, 300), (6, 5, 0), (21, 16, 0):
         with monkeypatch.context() as patched:
             patched.setattr(gatewatch.time, "monotonic", lambda now=now: now)

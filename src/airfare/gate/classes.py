@@ -14,7 +14,7 @@ from functools import lru_cache
 from typing import NamedTuple
 
 from airfare.gate.numbers import Part, household_class, link_class, streams_class
-from airfare.gate.shares import BUSY_KBPS, LEAST_LEFT, Group, Share
+from airfare.gate.shares import BUSY_KBPS, LEAST_LEFT, VOICE_KBPS, Group, Share
 from airfare.radio.linux.datapath.htb import TOP, FairQueue, Fifo, HtbClass, Leaf
 
 UNLIMITED_KBPS = 30_000_000
@@ -25,7 +25,7 @@ BURST_S = 0.008
 CALL_BURST_S = 0.1  # for a key frame
 QUEUE_S, LEAST_QUEUE_PACKETS, MOST_QUEUE_PACKETS = 0.05, 48, 1536  # An offloaded packet can make 45 frames.
 LONGEST_QUEUE_S = 0.15  # under a ceiling from other relays' prices, which can be very low
-VOICE_KBPS, LARGEST_CALL_KBPS = 300, 5000
+LARGEST_CALL_KBPS = 5000
 FLOWS = 64
 LINK_LEVELS = 6  # HTB has eight, and a household takes two.
 RATE_STEP, TURN_STEP, LIMIT_STEP = 1.2, 1.1, 1.005  # Rounding to these spares most classes a change at most steps.
@@ -80,9 +80,11 @@ def terms_of(share: Share) -> Terms:
         calls_kbps = stepped(min(equal_kbps / 2, VOICE_KBPS), RATE_STEP)
     elif share.calls_kbps >= BUSY_KBPS:  # They have a turn of their own, so the household's other turn is shorter.
         turn_share *= 1 - min(share.calls_kbps / max(equal_kbps, share.use_kbps), 1)
-        # After a cut, a flood at the old share would run up a debt that HTB collects from everybody on the link.
+        # A flood that begins just after a cut would otherwise have the old share until the next step.
         most_kbps = max(min(each.limit_kbps for each in group.path()), LARGEST_CALL_KBPS)
-        calls_kbps = stepped(min(share.plain_kbps, most_kbps, ceiling_kbps, UNLIMITED_KBPS), RATE_STEP)
+        calls_kbps = stepped(min(share.call_kbps, most_kbps, ceiling_kbps, UNLIMITED_KBPS), RATE_STEP)
+    if (level_kbps := share.calls_level_kbps) < calls_kbps:
+        calls_kbps = stepped(level_kbps, TURN_STEP)
     least = 1 if turn_share > 1 else 0.5  # TCP's first windows need room.
     packets = stepped(max(share.use_kbps * 125 * QUEUE_S / FRAME_BYTES / LEAST_QUEUE_PACKETS, least), 2)
     queue_packets = min(round(2 * packets * LEAST_QUEUE_PACKETS), MOST_QUEUE_PACKETS)

@@ -2,11 +2,14 @@
 
 import math
 import time
+from collections import defaultdict
 from collections.abc import Iterator
 
-from airfare.gate.records import is_full
+from airfare.gate.numbers import Direction
+from airfare.gate.records import ACTIVE_KBPS, is_full
 from airfare.gate.tree import HEADERS, Household, Link, Tree
-from airfare.model.gate import FULL, GateLink, GateReport, LinkLoad
+from airfare.model.gate import FULL, GateLink, GateReport, LinkLoad, Need
+from airfare.model.room import STREAM_SHARES
 from airfare.radio.linux.shaping.pace import PACE_HEADERS
 
 FADE = 0.9  # of the limit that was last reported
@@ -21,6 +24,7 @@ def report_of(tree: Tree, trouble: str, *, observes: bool = False) -> GateReport
         full_stations=dict(_full_stations(tree)),
         observes=observes,
         over_plan=over_plan,
+        needs={} if observes else _needs(tree),
     )
 
 
@@ -30,6 +34,25 @@ def is_urgent(old: GateReport, new: GateReport) -> bool:
         name not in before or (kbps or math.inf) < FADE * (before[name] or math.inf)
         for name, kbps in new.limits_kbps().items()
     )
+
+
+def _needs(tree: Tree) -> dict[str, Need]:
+    """A call that is starved still offers its whole rate. It is as steady as a stream, and so counts as one."""
+    kbps, weights = defaultdict[Link, float](float), defaultdict[Link, float](float)
+    for household in tree.busy:
+        share, link = household.shares[Direction.DOWN], household.link
+        if (is_calling := share.calls_kbps >= ACTIVE_KBPS) or share.cannot_wait:
+            kbps[link] += max(share.use_kbps * share.cannot_wait, share.calls_kbps)
+            weights[link] += household.listed.weight * (STREAM_SHARES if is_calling else 1)
+    needs, now = {}, time.monotonic()
+    for link in (each for each in reversed(tree.links) if each in kbps):
+        group = link.groups[Direction.DOWN]
+        part = min(kbps[link] / group.capacity.streams_kbps(now), 1)
+        needs[link.hop.name] = Need(round(part, 3), weights[link])
+        if link.parent:
+            kbps[link.parent] += kbps[link]
+            weights[link.parent] += weights[link]
+    return needs
 
 
 def _full_stations(tree: Tree) -> Iterator[tuple[str, int]]:

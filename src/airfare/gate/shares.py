@@ -11,7 +11,7 @@ from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 
-from airfare.gate.appetite import Appetite
+from airfare.gate.appetite import GROWN, Appetite
 from airfare.gate.capacity import Capacity
 from airfare.gate.prices import Curves, Load
 from airfare.model.households import WEIGHTS
@@ -26,6 +26,11 @@ ASKING_S, PLAYERS_REQUESTS = 20.0, 1.75  # Requests fade from the count over thi
 HEADROOM = 3  # A download that something else holds back is taken to want this many times its use.
 TUNNEL_BEGINS, TUNNEL_ENDS, BULK_IN_A_TUNNEL = 0.95, 0.6, 0.05  # of an equal share, and the last of its UDP
 LEAST_LEFT = 0.03  # of a capacity, even if streams take it all, so that connections stay open
+VOICE_KBPS = 300
+VIDEO_CALL_KBPS = 2500  # Streams' grants do not shrink the share of which a call up to this rate is sure.
+UPWARD_CALLS = 2  # Upward, such a call is sure of as much as if only so many households shared the link.
+CALLS_PART = 0.8  # of what streams leave of a limit. Calls that would overdraw it are held to this
+LEAST_CALLS_KBPS = 16  # HTB charges a whole frame at this rate before it heeds a higher one.
 AMPLE = 1.2  # times an equal share is offered beside minimums, so that a household can show that it wants more
 SETTLED_STEPS = 4  # Calls keep their rates for so many steps after a cut, which may yet be undone.
 
@@ -38,6 +43,7 @@ class Group:
     parent: "Group | None"
     capacity: Capacity
     cost: float = 1  # what one kbps here takes of the parent's capacity. It is more for a slower station
+    is_upward: bool = False
     streams_kbps: float = 0  # of the API, to the households that are directly in it
     price: float = 0
     part: float = 1  # of the capacity that its own bytes get. The rest goes to slow stations, and to links on its air
@@ -51,6 +57,9 @@ class Group:
     settled_kbps: float = math.inf  # the most that has lately been left for all the households
     equal_kbps: float = math.inf
     plain_kbps: float = math.inf  # an equal share if no plan had a minimum
+    call_kbps: float = math.inf  # of which a household's calls are sure
+    all_calls_kbps: float = 0  # that the households offer within that
+    calls_level_kbps: float = math.inf  # the most for each, while those do not fit in the limit
     level_kbps: float = math.inf  # what a turn yields at least, once the modest households have had what they use
     modest_turn: float = 1  # with which a modest household is sure of `plain_kbps`
     load: Load = field(default_factory=Load)
@@ -74,6 +83,11 @@ class Group:
         kbps = self.part * self.capacity.kbps
         return max(kbps - self.all_streams_kbps, LEAST_LEFT * kbps)
 
+    @property
+    def calls_room_kbps(self) -> float:
+        """HTB sends a class's own rate past its ancestors' ceilings, and then stops everybody to pay off their debt."""
+        return max(self.limit_kbps - self.all_streams_kbps, LEAST_LEFT * self.limit_kbps)
+
     def path(self) -> Iterator["Group"]:
         yield self
         if self.parent:
@@ -88,11 +102,16 @@ class Group:
         self.path_price = self.price = curves.next_price(self.price, self.load, left_kbps, rounds)
         self.equal_kbps = self.settled_kbps / max(self.weights, 1)
         self.plain_kbps = self.settled_kbps / max(self.plain_weights, 1)
+        # On the way up, a call has crossed the link before the gate could drop it, so dropping it would help nobody.
+        sharers = min(self.plain_weights, UPWARD_CALLS) if self.is_upward else self.plain_weights
+        whole_kbps = (self.settled_kbps + self.all_streams_kbps) / max(sharers, 1)
+        self.call_kbps = max(self.plain_kbps, min(whole_kbps, VIDEO_CALL_KBPS))
         self.level_kbps, others = self.equal_kbps, self.weights - self.modest_weights
         if others > WEIGHTS[0] / 2:
             rest_kbps = max(self.settled_kbps - self.modest_kbps, LEAST_LEFT * left_kbps)
             self.level_kbps = min(self.level_kbps, rest_kbps / others)
         if parent := self.parent:
+            self.call_kbps = min(self.call_kbps, parent.call_kbps / self.cost)
             self.level_kbps = min(self.level_kbps, parent.level_kbps / self.cost)
             self.path_price += self.cost * parent.path_price
             self.equal_kbps = min(self.equal_kbps, parent.equal_kbps / self.cost)
@@ -116,12 +135,14 @@ class Share:
     use_kbps: float = 0
     latest_kbps: float = 0  # in the last step alone
     calls_kbps: float = 0  # that it offers
+    latest_calls_kbps: float = 0
     is_tunnelling: bool = False  # Its calls' class is filled by a transfer over UDP, as in a VPN.
     quoted: PathPrice = field(default_factory=PathPrice)  # by the relays on its path
     quoted_kbps: float = math.inf  # the ceiling that follows from that
     quoted_download_kbps: float = math.inf  # and the one for a download
     download_s: float = 0  # for which it has counted as one
     _steady_s: float = 0
+    _filled_kbps: float = 0  # the rate that its UDP filled as it began to count as a tunnel
     _requests: float = 0  # that have ended a spell of drawing, with less weight for older ones
     _proven_kbps: float = 0  # the most that it has taken since it last rested or asked for something
 
@@ -165,6 +186,15 @@ class Share:
         return (self.weight - self.added_weight) * self.group.plain_kbps
 
     @property
+    def call_kbps(self) -> float:
+        """Its calls are sure of this, unless all the calls together would then overdraw a link."""
+        return (self.weight - self.added_weight) * self.group.call_kbps
+
+    @property
+    def calls_level_kbps(self) -> float:
+        return min(each.calls_level_kbps for each in self.group.path())
+
+    @property
     def most_kbps(self) -> float:
         """By its plan, and by the prices of other relays."""
         return min(self.ceiling_kbps, self.quoted_download_kbps if self.is_download else self.quoted_kbps)
@@ -172,7 +202,7 @@ class Share:
     def note(self, seconds: float, kbps: float, calls_kbps: float, *, is_steady: bool) -> None:
         """A household is steady while it asks for nothing as a player would. A stall of its connection is no rest."""
         fresh = min(seconds / USE_S, 1)
-        self.latest_kbps = kbps
+        self.latest_kbps, self.latest_calls_kbps = kbps, calls_kbps
         self.use_kbps += fresh * (kbps - self.use_kbps)
         self.calls_kbps += min(2 * fresh, 1) * (calls_kbps - self.calls_kbps)
         if not is_steady:
@@ -188,9 +218,13 @@ class Share:
 
     def note_tunnel(self, bulk_kbps: float) -> None:
         """A household that sends only UDP, and a whole share of it, has a free class for the large packets."""
-        equal_kbps = min(self._equal_kbps, self.weight * self.quoted.equal_kbps, self.most_kbps)
-        least = TUNNEL_ENDS if self.is_tunnelling else TUNNEL_BEGINS
-        self.is_tunnelling = bulk_kbps < BULK_IN_A_TUNNEL * self.calls_kbps and self.calls_kbps > least * equal_kbps
+        most_kbps = min(self.weight * self.quoted.equal_kbps, self.most_kbps)
+        equal_kbps = min(self._equal_kbps, most_kbps)
+        sure_kbps = min(max(equal_kbps, min(self.call_kbps, self.calls_level_kbps)), most_kbps)
+        if not self.is_tunnelling or sure_kbps > GROWN * self._filled_kbps:
+            self.is_tunnelling, self._filled_kbps = self.calls_kbps > TUNNEL_BEGINS * sure_kbps, sure_kbps
+        if bulk_kbps >= BULK_IN_A_TUNNEL * self.calls_kbps or self.calls_kbps <= TUNNEL_ENDS * equal_kbps:
+            self.is_tunnelling = False
 
 
 def reprice(groups: list[Group], busy: Iterable[Share], curves: Curves, seconds: float) -> None:
@@ -228,6 +262,32 @@ def measure(groups: list[Group], busy: Iterable[Share]) -> None:
             parent.busy += group.busy
             parent.modest_weights += group.modest_weights
             parent.modest_kbps += group.cost * group.modest_kbps
+
+
+def add_up_calls(groups: list[Group], busy: Iterable[Share]) -> None:
+    for group in groups:
+        group.all_calls_kbps = 0
+    for share in busy:
+        share.group.all_calls_kbps += _sure_calls_kbps(share)
+    for group in reversed(groups):
+        if group.parent:
+            group.parent.all_calls_kbps += group.all_calls_kbps
+
+
+def fit_calls(group: Group, shares: Iterable[Share]) -> bool:
+    """Holds the largest calls to one level, so that all fit. Takes the shares in it. Returns whether that changed."""
+    before_kbps, group.calls_level_kbps = group.calls_level_kbps, math.inf
+    if group.all_calls_kbps > group.left_kbps:
+        left_kbps, rates = CALLS_PART * group.calls_room_kbps, sorted(map(_sure_calls_kbps, shares), reverse=True)
+        while rates and rates[-1] < left_kbps / len(rates):
+            left_kbps -= rates.pop()
+        group.calls_level_kbps = max(left_kbps / max(len(rates), 1), LEAST_CALLS_KBPS)
+    return group.calls_level_kbps != before_kbps
+
+
+def _sure_calls_kbps(share: Share) -> float:
+    offered_kbps = max(share.calls_kbps, share.latest_calls_kbps)
+    return min(offered_kbps, VOICE_KBPS if share.is_tunnelling else share.call_kbps)
 
 
 def lengthen_modest_turns(groups: list[Group], busy: Sequence[Share]) -> None:

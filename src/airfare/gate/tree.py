@@ -6,7 +6,7 @@ the old ones stay until they have drained.
 
 import math
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from copy import deepcopy
 from heapq import heappop, heappush, nlargest
 from typing import NamedTuple, Protocol
@@ -23,7 +23,7 @@ from airfare.gate.nodes import Link as Link
 from airfare.gate.nodes import Meter, Node, Station
 from airfare.gate.numbers import HOUSEHOLDS, LINKS, Direction
 from airfare.gate.prices import Curves
-from airfare.gate.shares import Group, Share, lengthen_modest_turns, reprice
+from airfare.gate.shares import Group, Share, add_up_calls, fit_calls, lengthen_modest_turns, reprice
 from airfare.model.households import ListedHousehold
 from airfare.radio.linux.datapath.htb import HtbClass
 from airfare.radio.linux.datapath.tracked import Tracked
@@ -140,6 +140,9 @@ class Tree:
             reprice(groups := [link.groups[direction] for link in self.links], shares, self.curves, seconds)
             self._weigh(changed, direction)
             lengthen_modest_turns(groups, shares)
+            add_up_calls(groups, shares)
+        for link in self.links:
+            self._fit_calls(link)
         unclassed = (each for each in self.busy if not each.has_classes)
         for household in nlargest(CLASSED_IN_A_STEP, unclassed, key=lambda each: sum(s.use_kbps for s in each.shares)):
             household.has_classes = True
@@ -153,6 +156,8 @@ class Tree:
         if isinstance(node, Link):
             for link in node.descendants() if node.groups[0].is_divided else [node]:
                 self._write_link(link)
+                for household in self._busy_behind(link) if self._fit_calls(link) else ():
+                    self.write_household(household)
         elif node in self.stations:
             self.write_household(node.household)
 
@@ -170,6 +175,16 @@ class Tree:
             kbit += cost * (elastic + new.calls - old.calls) / 125
             elastic_kbit += cost * elastic / 125 if its_direction is direction else 0
         return Totals(now, kbit, elastic_kbit)
+
+    def _fit_calls(self, link: Link) -> bool:
+        """Returns whether any rate has changed."""
+        is_changed = False
+        for direction, group in enumerate(link.groups):
+            is_changed |= fit_calls(group, (each.shares[direction] for each in self._busy_behind(link)))
+        return is_changed
+
+    def _busy_behind(self, link: Link) -> Iterator[Household]:
+        yield from (home for each in link.descendants() for home in each.households if home in self.busy)
 
     def _read_meters(self, seconds: float) -> None:
         for link in self.links:
@@ -280,7 +295,8 @@ class Tree:
         """One that has moved in the tree keeps what was learned of it."""
         number, namesakes = heappop(self._free_links), self._named.setdefault(hop.name, [])
         capacities = deepcopy(namesakes[-1].capacities) if namesakes else (self._learner(), self._learner())
-        groups = tuple(Group(number, parent.groups[d] if parent else None, capacities[d]) for d in Direction)
+        parents = parent.groups if parent else (None, None)
+        groups = tuple(Group(number, parents[d], capacities[d], is_upward=d is Direction.UP) for d in Direction)
         meters = tuple(Meter(self._counters.link_bytes(number, direction)) for direction in Direction)
         for direction, group in enumerate(groups):
             group.capacity.start_counting_again()

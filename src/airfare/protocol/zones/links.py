@@ -208,7 +208,8 @@ class Links:
                 link.beyond[number] = LinkFacts(facts.id, facts.guard, facts.receiver, limit=number)
         for number, beyond in link.beyond.items():
             if reading:
-                beyond.kbps = limits_kbps.get(number, MAX_KBPS)
+                beyond.kbps, part = limits_kbps.get(number, MAX_KBPS), dict(reading.households_parts).get(number)
+                beyond.ceiling_kbps = max((1 - part) * beyond.kbps, 1) if part else None
             beyond.is_up, beyond.is_owned, beyond.is_seniors = facts.is_up, facts.is_owned, facts.is_seniors
             beyond.lag_s, beyond.owed_kbps = facts.lag_s, facts.owed_kbps
             self._allocator.set_link(beyond, self._clock.now - facts.lag_s)

@@ -27,6 +27,7 @@ from airfare.radio.linux.netlink import ROUTE
 from airfare.radio.linux.plain.gaps import Gaps
 from airfare.radio.linux.plain.link import FenceOrder, PlainLink, SentBytes
 from airfare.radio.linux.plain.pings import Echoer, Interceptor, Pinger
+from airfare.radio.linux.plain.rooms import Rooms
 from airfare.radio.linux.plain.scout import FORGET_S, UNSURE_S, Scout
 from airfare.radio.linux.plain.stated import StatedTails
 from airfare.radio.linux.plain.targets import Target
@@ -74,6 +75,7 @@ class PlainLinks:
         self.uses: Mapping[str, LinkUse] = {}
         self.gated_kbps: Mapping[str, int | None] = {}  # A gate learns and shapes these links, so they need no fence.
         self.rooms_kbps: Mapping[str, float] = {}  # that are booked
+        self.households = Rooms()
         self.has_gate = False
         self._gaps, self._pinger, self._interceptor = gaps, Pinger(), Interceptor()
         self._exits: dict[str, Interface] = {}  # of the links in the last survey
@@ -166,7 +168,8 @@ class PlainLinks:
             if self._is_gated(name):
                 link = replace(link, limit_kbps=self.gated_kbps[self._stated.name_of(name)], brake_kbps=None)
             links[name] = replace(link, is_gap=name in far, is_tail=name not in far)
-        return self._stated.with_shared_limits(links, self.gated_kbps, self.uses, self.rooms_kbps)
+        links = self._stated.with_shared_limits(links, self.gated_kbps, self.uses, self.rooms_kbps)
+        return self.households.leave(now, self._stated, links, (each.next_hop for each in self.crossings))
 
     def bases_kbps(self) -> dict[str, float]:
         return {self._stated.name_of(tail): use.base_kbps for tail, use in self.uses.items()}

@@ -35,6 +35,9 @@ class StatedTails:
     def way(self, tail: str) -> tuple[StatedLink, ...]:
         return self._tree.way(self.name_of(tail))
 
+    def channels_of(self, name: str) -> list[str]:
+        return [link.channel] if (link := self._tree.links.get(name)) and link.channel else []
+
     def settings(self, tail: str) -> StatedLink:
         """For its fence, which has no prefixes that other links may lie within."""
         link = self.links.get(tail) or StatedLink(tail)
@@ -88,6 +91,14 @@ class StatedTails:
                     yield _number(name), min(most_kbps, max(1000 * link.mbps - rooms_kbps[name], 1) / cost)
                 elif is_shared[name]:
                     yield _number(name), most_kbps
+
+
+def link_limit(name: str) -> int:
+    return _number(f"link {name}")
+
+
+def channel_limit(name: str) -> int:
+    return _number(f"channel {name}")
 
 
 def _number(name: str) -> int:
