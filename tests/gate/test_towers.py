@@ -168,3 +168,22 @@ def test_the_relay_holds_no_household_back_while_its_gate_is_dead(roofs):
             assert "afp_" not in roofs["a"].namespace.run("ip link")
 
     roofs.play("a", story)
+
+
+@pytest.mark.parametrize("filed", [None, "South"], ids=["unlisted", "misfiled"])
+def test_a_household_is_found_on_its_real_sector_and_held_to_its_share_there(roofs, filed):
+    hill = Hill(roofs)
+    hill.homes[11] = household(roofs, "abcd", 11)
+    with (roofs["a"].folder / "ShapedDevices.csv").open("a") as listing:
+        listing.write(row(11, "10.64.11.0/24", filed, 50) if filed else "")
+    set_mbps(roofs, "c", "d", 9)
+    hill.start()
+
+    async def story(_):
+        transfers = hill.download(7, 8, 11, 11, 11, 9)
+        await until(lambda: roofs.status("a")["gate"]["report"]["strays"], "the stray", 60)
+        first, second, *strays, _ = await rates(transfers, 8)
+        assert 1000 < sum(strays) < 1.2 * (first + second) / 2 and first + second > 4500
+        assert "shares the queue of the link Nörd" in roofs["a"].namespace.run(f"{roofs['a'].program} links")
+
+    roofs.play("a", story)

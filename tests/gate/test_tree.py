@@ -256,7 +256,6 @@ def test_a_household_that_wants_less_than_an_equal_share_gets_it_whatever_minimu
     assert got_kbps([modest]) > 0.95 * 3000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gate does not know which sector it is on")
 def test_a_download_that_is_missing_from_the_files_takes_no_more_than_its_share_of_a_sector():
     towers = Towers(*HILL)
     listed, _ = towers.add("north", 3), towers.add("south", 2, 1000)

@@ -166,6 +166,8 @@ class Towers:
         if self._ticks % 20 == 0:
             self.tree.step(now, 20 * TICK_S)
             questions += learning.step(now, 20 * TICK_S)
+            if learning.strays.step(now):
+                self.reload()
         self.probes += len(questions)
         for question in questions:
             home = self.homes.get(question.witness.address)

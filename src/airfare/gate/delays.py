@@ -116,6 +116,7 @@ class Round:
     answers: list[tuple[Delays, Witness]] = field(default_factory=list)
     arrived: Totals | None = None  # upward, when its first answer was read
     before: "Round | None" = None  # of the link before it, at the same moment
+    own: Delays | None = None  # the part of its delays that is in its own link, once that is known
     dropped: int = 0  # of its probes, to witnesses that usually answer. It is set once the round is over
     lost: int = 0  # probes since the last round that showed the delay, to witnesses that usually answer
 

@@ -16,6 +16,7 @@ from airfare.gate.capacity import JITTER_TIMES, QUEUED_S, Sample
 from airfare.gate.delays import LOST_S, Delays, Panel, Round, Witness
 from airfare.gate.nodes import Link, Node, Station
 from airfare.gate.numbers import Direction
+from airfare.gate.strays import ASKED_AGAIN, ASKED_IN_TURN, Strays
 from airfare.gate.tree import Tree
 from airfare.gate.watching import Agreement, WatchedCapacity, is_surely_its_own
 
@@ -57,7 +58,7 @@ class _Notes:
 
 class Learning:
     def __init__(self, tree: Tree) -> None:
-        self._tree = tree
+        self._tree, self.strays = tree, Strays(tree)
         self._notes: dict[Node, _Notes] = {}
         self._busy: dict[Node, None] = {}
         self._urgent: dict[Node, None] = {}  # those of them that may have a queue, or are held to a learned limit
@@ -94,7 +95,11 @@ class Learning:
     def due(self, now: float) -> Iterator[Question]:
         if now >= self._asked_at + 0.75 * ROUND_S:
             self._asked_at = now
-            yield from self._take_turns(now, self._urgent, MOST_ROUNDS - MOST_CALM)
+            for_strays = (ASKED_IN_TURN + ASKED_AGAIN) // 2 * self.strays.has_suspects
+            yield from self._take_turns(now, self._urgent, MOST_ROUNDS - MOST_CALM - for_strays)
+            asked = (each for each in self._urgent if isinstance(each, Link) and each.panel.asked_at == now)
+            for household, begun in self.strays.ask(now, asked) if for_strays else ():
+                yield Question(household.witness, household.link, begun)
             yield from self._take_turns(now, (node for node in self._busy if node not in self._urgent), MOST_CALM)
 
     def hear(self, now: float, question: Question, delays: Delays) -> None:
@@ -162,7 +167,8 @@ class Learning:
         if longer_s < STATION_DELAY_S or household is None or household not in self._tree.busy:
             return
         link = household.link
-        is_one_of_several = link.hop.is_stated and link.hop.learns and len(link.panel.members) > 1
+        is_in_a_tree = any(each.hop.is_stated for each in (link.parent.children.values() if link.parent else [link]))
+        is_one_of_several = is_in_a_tree and link.hop.learns and len(link.panel.members) > 1
         latest = link.panel.latest.delays.round_trip_s if link.panel.latest and link.panel.latest.answers else 0
         jitter_s = JITTER_TIMES * sum(each.jitter_s for each in link.capacities)
         if is_one_of_several and longer_s - max(latest, link.panel.delay_s) > STATION_DELAY_S + jitter_s:
@@ -182,6 +188,7 @@ class Learning:
                 return
         notes.blame.note(whole.round_trip_s, arrived)
         own = whole.beyond(finished.before.delays if finished.before and finished.before.is_telling else _NO_DELAYS)
+        finished.own = own
         if isinstance(down, WatchedCapacity):
             is_shared = not (isinstance(node, Link) and node.children) or notes.agreement.is_one_queue(finished)
             own = own if is_shared and is_surely_its_own(own, whole) else _NO_DELAYS
@@ -215,7 +222,7 @@ def _seat(now: float, link: Link) -> None:
         link.panel.seat([link.router])
         return
     members: list[Witness | Panel] = [each.panel for each in link.children.values()]
-    homes = [each for each in link.households if each.witness.mute_until <= now]
+    homes = [each for each in link.households if each.witness.mute_until <= now and not each.is_stray]
     recent = [each for each in homes if now < each.busy_at + WITNESS_S]
     needs_idle = link.hop.is_stated and len(recent) < 2
     link.panel.seat(members + [each.witness for each in (homes if needs_idle else recent)])

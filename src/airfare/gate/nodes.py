@@ -79,6 +79,18 @@ class Link:
     def is_in_use(self) -> bool:
         return bool(self.households) or any(each.is_in_use for each in self.children.values())
 
+    @property
+    def entrance(self) -> "Link | None":
+        """The last link that is known from the routes, before the stated ones or the unknown rest of the way."""
+        return next((each for each in self.way() if each is not self and not each.hop.is_stated), None)
+
+    def way(self) -> Iterator["Link"]:
+        """From this one back to the gate."""
+        link: Link | None = self
+        while link:
+            yield link
+            link = link.parent
+
     def descendants(self) -> Iterator["Link"]:
         """Each comes after its parent, and this one is first."""
         yield self
@@ -98,6 +110,7 @@ class Household:
     terms: list[Terms | None] = field(default_factory=lambda: [None, None])  # for which its classes were made
     station: "Station | None" = None
     has_classes: bool = True  # Until it has, its packets pass straight through the queue.
+    is_stray: bool = False  # It has been found behind its link, and the files put it elsewhere.
     booked_kbps: float = 0  # while it attends a meeting
 
 

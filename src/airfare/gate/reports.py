@@ -24,6 +24,7 @@ def report_of(tree: Tree, trouble: str, *, observes: bool = False) -> GateReport
         full_stations=dict(_full_stations(tree)),
         observes=observes,
         over_plan=over_plan,
+        strays={key[0]: each.link for key, each in tree.found.items()},
         needs={} if observes else _needs(tree),
     )
 

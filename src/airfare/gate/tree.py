@@ -49,6 +49,14 @@ class Figures(NamedTuple):
     until: float  # when they cease to count
 
 
+class Found(NamedTuple):
+    """Where a household's probes have shown it to be, by the names of links."""
+
+    filed_at: str  # It counts only while the files still say this.
+    link: str
+    until: float
+
+
 class _Draining(NamedTuple):
     until: float
     number: int
@@ -62,6 +70,7 @@ class Tree:
         self.tops: dict[str, Link] = {}
         self.links: list[Link] = []  # each after its parent
         self.households: dict[tuple[str, ...], Household] = {}  # by prefixes
+        self.found: dict[tuple[str, ...], Found] = {}  # likewise
         self.witnessed: dict[Witness, Household] = {}
         self.stations: set[Station] = set()
         self.busy: set[Household] = set()
@@ -80,8 +89,9 @@ class Tree:
         known = self.households.get(listed.prefixes)
         if len(self._free_links) < len(way) or not self._free_households:
             return known
-        link = self._link_at(way)
+        link = (found := self._found_link(listed.prefixes, way)) or self._link_at(way)
         household = known or self._add(listed, address, link)
+        household.is_stray = found is not None
         if known and (known.listed, known.link) == (listed, link):
             return known
         if household.link is not link:
@@ -277,6 +287,17 @@ class Tree:
             heappush(self._free_households, number)
             link.draining -= 1
             self._prune(link)
+
+    def _found_link(self, key: tuple[str, ...], way: Sequence[Hop]) -> Link | None:
+        """It must be on the same route, and the files must still put some other household behind it."""
+        if (found := self.found.get(key)) and found.filed_at == way[-1].name:
+            entrance = [hop.name for hop in way[:-1] if not hop.is_stated][-1:]
+            for link in self.links_named(found.link):
+                is_filed = any(not home.is_stray for each in link.descendants() for home in each.households)
+                if is_filed and link.entrance and [link.entrance.hop.name] == entrance:
+                    return link
+        self.found.pop(key, None)
+        return None
 
     def _link_at(self, way: Sequence[Hop], parent: Link | None = None) -> Link:
         hop, siblings = way[0], parent.children if parent else self.tops

@@ -1,0 +1,107 @@
+"""Households that are behind another link than the files say. Rates are in kbps of frames."""
+
+import math
+
+import pytest
+from msgspec.structs import replace
+
+from airfare.gate.reports import report_of
+from airfare.gate.strays import KEPT_S
+from airfare.model.gate import GateStatus
+from airfare.model.quotes import PathPrice
+from airfare.model.tree import StatedLink
+from tests.gate.test_tree import EITHER_WAY, HILL, delay_s, warm
+from tests.gate.towers import Air, Towers, got_kbps
+
+
+def misfile(towers, real, filed, number=1, **options):
+    homes = towers.add(real, number, places=False, **options)
+    for home in homes:
+        home.listed = replace(home.listed, link=filed)
+    towers.reload()
+    return homes
+
+
+def strays(towers):
+    return report_of(towers.tree, "").strays
+
+
+def test_a_household_on_the_wrong_link_takes_no_more_than_its_neighbours():
+    towers = Towers(StatedLink("north", mbps=15), StatedLink("south", mbps=15))
+    homes, (misfiled,) = towers.add("north", 3), towers.add("south")
+    misfiled.airs = homes[0].airs
+    warm(towers).run(10)
+    towers.run(5)
+    assert got_kbps([misfiled]) < 1.3 * got_kbps(homes) / len(homes)
+
+
+@EITHER_WAY
+@pytest.mark.parametrize("filed", [None, "south", "west", "hill"])
+@pytest.mark.parametrize(("number", "real_kbps"), [(1, 21_600), (1, 8000), (3, 21_600)])
+def test_strays_are_held_to_the_shares_of_their_real_sector(has_timestamps, filed, number, real_kbps):
+    towers = Towers(*HILL, has_timestamps=has_timestamps)
+    listed, others = towers.add("north", 3), towers.add("south", 3, 2000) + towers.add("west", 3, 2000)
+    others += misfile(towers, "east", None, 2, kbps=3000)
+    found = misfile(towers, "north", filed, number)
+    warm(towers).airs["north"][0].kbps = real_kbps
+    towers.run(25)
+    towers.run(10)
+    assert strays(towers) == {each.listed.prefixes[0]: "north" for each in found}
+    assert got_kbps(found) / number == pytest.approx(got_kbps(listed) / 3, rel=0.1)
+    assert got_kbps(found + listed) > 0.85 * real_kbps and delay_s(towers, "north") < 0.02
+    assert got_kbps(others) > 0.99 * 18_000
+
+
+def test_a_stray_that_uploads_is_found_too():
+    towers = Towers(*HILL)
+    listed, [stray] = towers.add("north", 3, 0, math.inf), misfile(towers, "north", None, kbps=0, up_kbps=math.inf)
+    warm(towers).run(25)
+    towers.run(10)
+    assert list(strays(towers).values()) == ["north"]
+    assert got_kbps([stray], 1) == pytest.approx(got_kbps(listed, 1) / 3, rel=0.1)
+
+
+@pytest.mark.parametrize("jitter_s", [0, 0.005])
+@pytest.mark.parametrize("rates", [(8000, 8000), (8000, 2700), (12_000, 5000)])
+def test_a_household_with_a_queue_of_its_own_is_not_put_on_a_sector_that_fades_with_it(jitter_s, rates):
+    towers = Towers(*HILL, jitter_s=jitter_s)
+    towers.add("north", 3), towers.add("south"), misfile(towers, "east", None), towers.add("west", 2, 1000)
+    towers.add("west")[0].airs[0].append(station := Air(30_000))
+    warm(towers).airs["north"][0].kbps = rates[0]
+    towers.airs["south"][0].kbps = towers.airs["east"][0].kbps = station.kbps = rates[1]
+    for _ in range(60):
+        towers.run(1)
+        assert "north" not in strays(towers).values()
+
+
+def found_stray():
+    towers = Towers(*HILL)
+    towers.add("north", 3)
+    [stray] = misfile(towers, "north", None)
+    warm(towers).run(20)
+    assert towers.household(stray).link.hop.name == "north"
+    return towers, stray
+
+
+def test_the_operator_is_told_of_a_stray_until_the_files_are_mended():
+    towers, stray = found_stray()
+    report, words = report_of(towers.tree, ""), "shares the queue of the link north, although the files do not put it"
+    assert GateStatus(True, report).troubles() == [f"the household 10.64.0.4/32 {words} there"]
+    why = report.bottleneck_words("10.64.0.4/32", ["eth0"], PathPrice())
+    assert why.startswith("and its bottleneck is the link north, which") and words in why
+    stray.listed = replace(stray.listed, link="north")
+    towers.reload()
+    assert not strays(towers) and not towers.household(stray).is_stray
+
+
+@pytest.mark.parametrize("has_a_fade", [True, False], ids=["at the next queue", "when the evidence is old"])
+def test_a_stray_that_has_left_its_sector_is_freed(has_a_fade):
+    towers, stray = found_stray()
+    stray.airs[0][:] = [Air(50_000)]
+    if has_a_fade:
+        towers.airs["north"][0].kbps = 8000
+    else:
+        towers.run(3)
+        towers.now += KEPT_S
+    towers.run(20)
+    assert not strays(towers) and towers.household(stray).link.hop.name.startswith("via")
