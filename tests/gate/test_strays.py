@@ -105,3 +105,13 @@ def test_a_stray_that_has_left_its_sector_is_freed(has_a_fade):
         towers.now += KEPT_S
     towers.run(20)
     assert not strays(towers) and towers.household(stray).link.hop.name.startswith("via")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its probes can show where it is")
+def test_a_stray_that_answers_no_ping_takes_no_more_than_its_neighbours():
+    towers = Towers(*HILL)
+    listed, [stray] = towers.add("north", 3), misfile(towers, "north", None)
+    stray.answers = False
+    warm(towers).run(60)
+    towers.run(10)
+    assert got_kbps([stray]) < 1.25 * got_kbps(listed) / 3

@@ -187,3 +187,31 @@ def test_a_household_is_found_on_its_real_sector_and_held_to_its_share_there(roo
         assert "shares the queue of the link Nörd" in roofs["a"].namespace.run(f"{roofs['a'].program} links")
 
     roofs.play("a", story)
+
+
+@pytest.mark.parametrize("relays", ["AC", "ABC"], ids=["across a gap", "through another relay"])
+def test_the_gateway_shows_a_fade_that_a_towers_relay_follows_and_its_end(roofs, relays):
+    hill, sectors = Hill(roofs), {"c": site(28, children={"Nörd": site(19), "South": site(19)})}
+    for name in relays.lower():
+        hill.write(name, {"b": site(100, children=sectors)} if "B" in relays else sectors)
+        roofs[name].configure('[households]\nfile = "ShapedDevices.csv"' * (name != "a"))
+    deaf = "table ip deaf { chain c { type filter hook forward priority 0; ip protocol icmp drop; }; }"
+    roofs["c"].namespace.feed("nft -f -", [deaf])  # Otherwise the gateway may see the queue before the tower drains it.
+    hill.start(relays)
+
+    def ask(words):
+        return roofs["a"].namespace.run(f"{roofs['a'].program} {words}")
+
+    async def story(client):
+        hill.download(7, 8)
+        await asyncio.sleep(5)
+        set_mbps(roofs, "c", "d", 6)
+        await asyncio.sleep(8)
+        assert 4000 < (await capacities_kbps(client))["Nörd"] < 7500
+        assert "its bottleneck is the link Nörd, which has been found to carry" in ask("why 10.64.7.2")
+        [(*_, fades, worst)] = (each.split() for each in ask("links").splitlines() if "Nörd" in each)
+        assert int(fades) == 1 and float(worst) < 7
+        set_mbps(roofs, "c", "d", 20)
+        await until(lambda: not hill.links()["Nörd"][2][1], "the end of the fade", 20)
+
+    roofs.play("a", story)

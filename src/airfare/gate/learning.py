@@ -229,13 +229,14 @@ def _seat(now: float, link: Link) -> None:
 
 
 def _note_fades(now: float, link: Link, seconds: float) -> None:
-    for meter, capacity in zip(link.meters, link.capacities, strict=True):
+    for meter, group in zip(link.meters, link.groups, strict=True):
+        capacity = group.capacity
         meter.delay_s = meter.delay_s if link.panel.is_heard else None
         meter.queued_s += seconds * ((meter.delay_s or 0) > QUEUED_S + JITTER_TIMES * capacity.jitter_s)
-        is_faded = capacity.kbps < FADE * capacity.stated_kbps < math.inf
+        is_faded = group.capacity_kbps < FADE * capacity.stated_kbps < math.inf
         meter.fades += is_faded and now > meter.faded_at + SAME_FADE_S
         meter.faded_at = now if is_faded else meter.faded_at
-        meter.least_kbps = min(meter.least_kbps, capacity.kbps) if is_faded else meter.least_kbps
+        meter.least_kbps = min(meter.least_kbps, group.capacity_kbps) if is_faded else meter.least_kbps
 
 
 def _is_busy(node: Node) -> bool:

@@ -144,7 +144,7 @@ def is_full(group: Group) -> bool:
 
 def _room_kbps(group: Group) -> float:
     """Its capacity, less the airtime that slow stations and other links on its channel take."""
-    return group.part * group.capacity.kbps
+    return group.part * group.capacity_kbps
 
 
 def _free_kbps(group: Group) -> float:
@@ -224,7 +224,7 @@ def _add_activity(sums: Sums, share: Share, seconds: float) -> None:
 
 def _add_link(sums: Sums, link: Link, direction: Direction, curves: Curves, mbit: float, seconds: float) -> None:
     way, group = WAYS[direction], link.groups[direction]
-    figures, capacity_mbit = sums.figures, group.capacity.kbps * PAYLOAD_MBIT * seconds
+    figures, capacity_mbit = sums.figures, group.capacity_kbps * PAYLOAD_MBIT * seconds
     figures[way + _MBIT] += mbit
     if capacity_mbit < math.inf:
         figures[way + _LIMITED_S] += seconds

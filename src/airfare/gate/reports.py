@@ -45,11 +45,9 @@ def _needs(tree: Tree) -> dict[str, Need]:
         if (is_calling := share.calls_kbps >= ACTIVE_KBPS) or share.cannot_wait:
             kbps[link] += max(share.use_kbps * share.cannot_wait, share.calls_kbps)
             weights[link] += household.listed.weight * (STREAM_SHARES if is_calling else 1)
-    needs, now = {}, time.monotonic()
+    needs = {}
     for link in (each for each in reversed(tree.links) if each in kbps):
-        group = link.groups[Direction.DOWN]
-        part = min(kbps[link] / group.capacity.streams_kbps(now), 1)
-        needs[link.hop.name] = Need(round(part, 3), weights[link])
+        needs[link.hop.name] = Need(round(kbps[link] / PACE_HEADERS), weights[link])
         if link.parent:
             kbps[link.parent] += kbps[link]
             weights[link.parent] += weights[link]
@@ -70,8 +68,8 @@ def _is_over_its_plan(household: Household) -> bool:
 def _link(link: Link) -> GateLink:
     down, up = (
         LinkLoad(
-            _payload_kbps(group.capacity.kbps),
-            group.capacity.kbps < group.capacity.stated_kbps,
+            _payload_kbps(group.capacity_kbps),
+            group.capacity_kbps < group.capacity.stated_kbps,
             round((group.load.kbps + group.all_streams_kbps) / PACE_HEADERS),
             float(f"{group.price:.3g}"),
             group.busy,
@@ -83,6 +81,7 @@ def _link(link: Link) -> GateLink:
             _payload_kbps(meter.least_kbps),
             _payload_kbps(group.capacity.streams_kbps(time.monotonic())),
             is_full(group),
+            group.far_kbps < group.capacity.kbps,
         )
         for group, meter in zip(link.groups, link.meters, strict=True)
     )

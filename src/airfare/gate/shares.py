@@ -45,6 +45,7 @@ class Group:
     cost: float = 1  # what one kbps here takes of the parent's capacity. It is more for a slower station
     is_upward: bool = False
     streams_kbps: float = 0  # of the API, to the households that are directly in it
+    far_kbps: float = math.inf  # its capacity, if a relay nearer to it has found a fade, and holds it to that
     price: float = 0
     part: float = 1  # of the capacity that its own bytes get. The rest goes to slow stations, and to links on its air
     is_divided: bool = False  # It is too deep for a class above its children's, so each has a `portion` of its limit.
@@ -72,6 +73,10 @@ class Group:
     _capacities: deque[float] = field(default_factory=lambda: deque(maxlen=SETTLED_STEPS))
 
     @property
+    def capacity_kbps(self) -> float:
+        return min(self.capacity.kbps, self.far_kbps)
+
+    @property
     def limit_kbps(self) -> float:
         """The most that may be sent just now."""
         kbps = self.part * self.capacity.limit_kbps
@@ -80,7 +85,7 @@ class Group:
     @property
     def left_kbps(self) -> float:
         """For households, once any queue has drained."""
-        kbps = self.part * self.capacity.kbps
+        kbps = self.part * self.capacity_kbps
         return max(kbps - self.all_streams_kbps, LEAST_LEFT * kbps)
 
     @property
@@ -171,7 +176,8 @@ class Share:
     @property
     def cannot_wait(self) -> bool:
         """Whether it is known to play a film, or is in a call. A new transfer may yet prove to be a download."""
-        is_calling = self.calls_kbps >= max(BUSY_KBPS, self.use_kbps / 2) and not self.is_tunnelling
+        is_calling = self.calls_kbps >= max(BUSY_KBPS, self.use_kbps / 2)
+        is_calling &= not self.is_tunnelling or self.calls_kbps <= VIDEO_CALL_KBPS  # A starved call fills its share.
         return is_calling or (self._requests >= PLAYERS_REQUESTS and not self.is_download)
 
     @property

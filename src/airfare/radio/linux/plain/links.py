@@ -13,6 +13,7 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
+from airfare.model.gate import Fade, GateReport
 from airfare.model.households import Households
 from airfare.model.status import PlainLinkStatus, RadioStatus
 from airfare.model.stream import DeadEnd
@@ -24,6 +25,7 @@ from airfare.radio.linux.interface import Inlet, Interface, PlainRouter
 from airfare.radio.linux.kernel import Address, Kernel, KernelRoute, Packet, TableEntry
 from airfare.radio.linux.machine import Machine
 from airfare.radio.linux.netlink import ROUTE
+from airfare.radio.linux.plain.fades import FarFades
 from airfare.radio.linux.plain.gaps import Gaps
 from airfare.radio.linux.plain.link import FenceOrder, PlainLink, SentBytes
 from airfare.radio.linux.plain.pings import Echoer, Interceptor, Pinger
@@ -75,7 +77,7 @@ class PlainLinks:
         self.uses: Mapping[str, LinkUse] = {}
         self.gated_kbps: Mapping[str, int | None] = {}  # A gate learns and shapes these links, so they need no fence.
         self.rooms_kbps: Mapping[str, float] = {}  # that are booked
-        self.households = Rooms()
+        self.gates_report, self._rooms, self._far_fades = GateReport(), Rooms(), FarFades()
         self.has_gate = False
         self._gaps, self._pinger, self._interceptor = gaps, Pinger(), Interceptor()
         self._exits: dict[str, Interface] = {}  # of the links in the last survey
@@ -149,6 +151,8 @@ class PlainLinks:
     def survey(self, now: float, idle_ways: Collection[KernelRoute]) -> dict[str, Link]:
         """Returns the gaps that are up, the tails that have been asked for lately, and any along `idle_ways`."""
         far = self._gaps.neighbours()
+        if not self.gates_report.links:  # A gate has this done at each of its reports.
+            self.exchange_fades(now)
         idle = self._idle_tails(now, idle_ways) if idle_ways and not far else {}
         asked = {name: each.way for name, each in self._links.items() if each.way and self._is_wanted(now, name)}
         ways = idle | {name: way for name, way in asked.items() if name in far or self._links[name].is_tail}
@@ -169,7 +173,28 @@ class PlainLinks:
                 link = replace(link, limit_kbps=self.gated_kbps[self._stated.name_of(name)], brake_kbps=None)
             links[name] = replace(link, is_gap=name in far, is_tail=name not in far)
         links = self._stated.with_shared_limits(links, self.gated_kbps, self.uses, self.rooms_kbps)
-        return self.households.leave(now, self._stated, links, (each.next_hop for each in self.crossings))
+        exits_of = {tail: each.settings.name for tail, each in self._exits.items()}
+        crossed = [each.next_hop for each in self.crossings]
+        return self._rooms.leave(now, self._stated, self.gates_report, links, exits_of, crossed)
+
+    def exchange_fades(self, now: float) -> dict[str, Fade]:
+        """Tells the neighbours of the stated links that have faded. Returns those that relays beyond have told of."""
+        relays = (each.says for each in self._gaps.greetings.relays.values())
+        self._far_fades.hear(now, self._stated, [*relays, *(says for each in self._interfaces for says in each.heard)])
+        fences = {self._stated.name_of(tail): each.status(is_tail=True) for tail, each in self._links.items()}
+        fenced = {name: Fade(round(each.limit_kbps or 1)) for name, each in fences.items() if each.is_learned}
+        page = self._far_fades.page(now, fenced | self.gates_report.own_fades())
+        for interface in self._interfaces:
+            interface.fades = page
+        return self._far_fades.known
+
+    def look_for_a_towers_relay(self) -> None:
+        """At one tower, in turn. Only streams would otherwise lead to it."""
+        (towers := self._stated.towers).rotate()
+        if towers and not self._passes_a_relay(self._stated.way(towers[0][0].tail)):
+            way = self._kernel.route(towers[0][1])
+            if way and self._interface(way):
+                self._scout.search(way, towers[0][1])
 
     def bases_kbps(self) -> dict[str, float]:
         return {self._stated.name_of(tail): use.base_kbps for tail, use in self.uses.items()}

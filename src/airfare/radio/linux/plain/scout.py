@@ -111,6 +111,15 @@ class Scout:
         if not is_paused:
             self._send(now, target, target.ping(now), asks_why=asks_why)
 
+    def search(self, way: KernelRoute, to: Address) -> None:
+        """Sends one ping, which the first relay on the way answers."""
+        if self._stays_in_mesh(way, to):
+            self._search(way, to)
+
+    def _search(self, way: KernelRoute, to: Address) -> None:
+        self._searches.append(os.urandom(NONCE_BYTES))
+        self._pinger.send(way.interface, to, self._searches[-1])
+
     def _send(self, now: float, target: Target, to: Address, *, asks_why: bool) -> None:
         nonce = os.urandom(NONCE_BYTES)
         if to == target.way.gateway or self._stays_in_mesh(target.way, to):
@@ -124,8 +133,7 @@ class Scout:
                     del self._questions[next(iter(self._questions))]
             if passes and now >= target.searched_at + SEARCH_S:
                 target.searched_at = now
-                self._searches.append(os.urandom(NONCE_BYTES))
-                self._pinger.send(target.way.interface, to, self._searches[-1])
+                self._search(target.way, to)
             if target.link and to == target.usual_address and target.answers(now):
                 self._ask_the_time(target, target.relay or to)
             sent_at = self._pinger.send(target.way.interface, to, nonce, passes_relays=passes)

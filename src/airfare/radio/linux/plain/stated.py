@@ -5,9 +5,10 @@ with other tails, and the allocator makes a group of each. Nothing here does any
 """
 
 import zlib
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Iterator, Mapping
-from functools import lru_cache
+from functools import cached_property, lru_cache
+from ipaddress import ip_network
 
 from msgspec.structs import replace
 
@@ -15,6 +16,8 @@ from airfare.model.households import Households
 from airfare.model.tree import StatedLink
 from airfare.protocol.constants import MAX_LOAD
 from airfare.protocol.ports import Link, LinkUse
+from airfare.radio.linux.kernel import Address
+from airfare.radio.linux.selectors import middle
 
 REMEMBERED_ADDRESSES = 4096
 MAX_FENCED = 128  # links that are fenced even while no stream crosses them. A larger tree needs a gate.
@@ -25,8 +28,17 @@ class StatedTails:
         self.households, self._tree = households, households.tree
         self.way_to = lru_cache(REMEMBERED_ADDRESSES)(households.way_to)
         self.links = {link.tail: link for link in self._tree.links.values()}
+        self.numbered = {link_limit(link.name): link for link in self.links.values()}
         self._parents = {link.parent for link in self.links.values()}
         self.fenced = [tail for tail in self.links if self.settings(tail).prefixes][:MAX_FENCED]
+
+    @cached_property
+    def towers(self) -> deque[tuple[StatedLink, Address]]:
+        """Each link that has others beyond it, and an address beyond it."""
+        homes = {each.link: each.prefixes[0] for each in self.households.listed if each.link}
+        homes |= {each.name: each.prefixes[0] for each in self.links.values() if each.prefixes}
+        inner = {each.name: prefix for name, prefix in homes.items() for each in self._tree.way(name)[:-1]}
+        return deque((self._tree.links[name], middle(ip_network(prefix))) for name, prefix in inner.items())
 
     def name_of(self, tail: str) -> str:
         """As the operator and the gate have it."""
