@@ -29,3 +29,28 @@ These are the stalls of a short stream at 14 moments of a pause of its home, wit
 | 4 | 0, 0 | 6, 3 | 12, 9 |
 
 What is left is the proved limit: the pause, the time since the last heartbeat and the way home make over 1.75 s.
+
+## The box that carries streams keeps its name
+
+A clone has its original's number, so it passed for a restart. The usual box was accepted at once, although its replacement was carrying streams. Both stalled whole routes.
+
+| design | result |
+| --- | --- |
+| Every new epoch waits for the old one to answer. | [Tried before](long-identifiers-and-second-boxes.md#an-attempt-to-spare-the-first-boxs-streams). It delays every restart of a process. |
+| Only neighbours that share streams with the box wait. | An idle neighbour would take the clone, and that makes the first box stand by. Not built. |
+| **Answers name the kernel's boot.** | Chosen. A process that restarts on the same boot holds the lock of the same store, so its predecessor has ended. Only a reboot that nobody has noticed pays the 0.6 s. |
+| The box that carries streams always keeps the name. | It stalls nothing. But a spare that took over during a reboot would keep the real box's own streams stalled for as long as it carried one. Not built. |
+| **It keeps the name unless an admitted stream needs the other.** | Chosen. One of two sets of admitted streams must then stall, and this stall ends in seconds. The review accepted that, and it stays an unmarked known issue. |
+
+Two guesses were wrong. With one flag for having taken the name back, an idle clone with a neighbour of its own took it for good, and the first box's stream stayed stalled. So a claim for streams now beats one for neighbours. And a displaced box still has the flows that it last read, so only those from a neighbour that has kept it show that it is needed.
+
+In 464 runs of six stories, with clones and other boxes, on quick, slow and lossy hops, no stream stalled when a second box was switched on, and the name never kept moving. In 18, a home that had returned waited for a replica that only the spare could reach, which is [an older issue](bugs/a-second-box-with-its-own-voters.md).
+
+At first every simulated power cut was a new boot, even one of 0.2 s. The wait then shifted the saved run 911305654, in which a backlog's last start had taken 20.3 s, to 21.3 s, which is late. So quick reboots are a hazard of their own, which chaos draws and the saved runs lack.
+
+**What is left.** A snapshot of a running machine's memory has its boot too, and still passes for a restart. A neighbour that takes a second box while its own link to the first is down never reads the first one's epoch again, so the first must start afresh when that link is back.
+
+## A lost disk with no neighbour in reach
+
+In chaos seeds 93002507 and 94000112, a home lost its disk while it had no neighbour in reach, and none that it met later remembered it. It answers 503 until it has had a live neighbour for ten minutes, and the audit allows 615 s from the restart. In the second run its first neighbour came after 20 s.
+To count the time alone would let a home that has been cut off deny a name as soon as it meets one neighbour, a second before its replica. To lengthen the audit's limit would be a new excuse. So neither has changed, and the second run is saved as an expected failure.

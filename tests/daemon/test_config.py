@@ -1,7 +1,10 @@
+import subprocess
+import sys
+
 import pytest
 
 from airfare.daemon.config import ConfigError, load_config, parse_config, read_keys
-from airfare.daemon.main import hardware_id
+from airfare.daemon.main import boot_id, hardware_id
 
 GOOD = 'name = "a"\nkey_file = "mesh.key"\n[radio]\nkind = "emulated"\nport = 7401\n'
 LINUX = 'name = "a"\nkey_file = "mesh.key"\n[radio]\nkind = "linux"\ninterfaces = [{name = "wlan0"}]\n'
@@ -60,3 +63,8 @@ def test_the_hardware_id_comes_from_the_interfaces_that_exist(tmp_path):
         for text in (LINUX.replace("wlan0", "lo"), LINUX.replace("wlan0", "absent0"), GOOD)
     ]
     assert ids[0] != ids[1] == ids[2]
+
+
+def test_the_boot_id_is_the_same_for_the_next_process_on_this_boot():
+    code = "from airfare.daemon.main import boot_id; print(boot_id())"
+    assert int(subprocess.run([sys.executable, "-c", code], capture_output=True, check=True).stdout) == boot_id()

@@ -19,7 +19,8 @@ class Box(Relay):
 
     def __init__(self, name, trust_disk, **options):
         is_copy = name == "n" and not trust_disk
-        options["disk_id"] *= not (self.is_a_clone and name in "hn")
+        for number in "disk_id", "boot_id":
+            options[number] *= not (self.is_a_clone and name in "hn")
         trust_disk |= is_copy and self.setup == "trusted"
         super().__init__("h" if is_copy else name, trust_disk=trust_disk, abandon_after_s=30, **options)
 
@@ -39,7 +40,7 @@ class Box(Relay):
 
 @pytest.fixture(autouse=True, params=[True, False], ids=["a clone", "another box"])
 def is_a_clone(request, monkeypatch):
-    """A clone shows the first box's number, as a copy of a virtual machine would."""
+    """A clone shows the first box's number and boot, so it takes over as if the first had been cut off."""
     monkeypatch.setattr(Box, "is_a_clone", request.param)
 
 

@@ -4,19 +4,24 @@ import pytest
 from msgspec.structs import replace
 
 from airfare.daemon import doctor
-from airfare.model.stream import Result, Start, State, Stream
+from airfare.model.stream import Grant, Result, Start, State, Stream
 from airfare.protocol.relay import Relay
 from airfare_lab.audit import check
-from airfare_lab.scenario import Crash, Hearing, Pause, Restart, Resume
+from airfare_lab.scenario import Crash, Hearing, Pause, Restart, Resume, Stop
 from airfare_lab.simulator import Simulation
-from tests.protocol.meshes import LADDERS, ask, epoch_of, link, mesh, rates, start
+from airfare_lab.simulator.hazards import Hazards
+from tests.protocol.meshes import LADDERS, ask, epoch_of, kept_promises, link, mesh, rates, start
 
 
 class Box(Relay):
     """The host n comes back under the name h, and a datagram for h reaches whichever of the two is in range."""
 
+    is_a_clone = False
+
     def __init__(self, name, trust_disk, **options):
         options["hardware_id"] = ord(name)
+        if self.is_a_clone and name in "hn":
+            options |= {"hardware_id": 0, "disk_id": 0}
         super().__init__("h" if name == "n" and not trust_disk else name, trust_disk=trust_disk, **options)
 
     def survey(self, now, survey):
@@ -29,6 +34,12 @@ class Box(Relay):
     def poll(self, now):
         outputs = super().poll(now)
         return [replace(each, to=(*each.to, "n")) if "h" in getattr(each, "to", ()) else each for each in outputs]
+
+
+@pytest.fixture(params=[False, True], ids=["another box", "a clone"])
+def any_box(request, monkeypatch):
+    """A clone has the first box's store and MAC addresses, and differs only in its boot."""
+    monkeypatch.setattr(Box, "is_a_clone", request.param)
 
 
 def second_box(beside, *events, more_links=(), seed=1, duration_s=70):
@@ -63,6 +74,7 @@ def test_streams_cross_the_first_box_again_within_10_s_if_the_second_cannot_repl
     assert simulation.grant("early").kbps == simulation.grant("late").kbps == 4000
 
 
+@pytest.mark.usefixtures("any_box")
 @pytest.mark.parametrize("route", ["cb", "hb"], ids=["through it", "its own, beside an idle neighbour"])
 @pytest.mark.parametrize(("beside", "more_links"), [("a", ()), ("ab", ()), ("a", ("nx",))])
 def test_a_stream_through_the_first_box_does_not_stall_when_the_second_is_switched_on(beside, more_links, route):
@@ -73,6 +85,63 @@ def test_a_stream_through_a_box_with_a_new_disk_does_not_stall_when_a_second_is_
     """Neither of the two is the box that the neighbours have saved as the usual one."""
     simulation = second_box("a", Crash(3, "h"), Restart(4, "h", "empty"), start(8, "cb"))
     assert states(simulation.finish(), "s") == {State.ACTIVE}
+
+
+def standing_by(simulation, t):
+    simulation.run_until(t)
+    return "".join(box for box in "hn" if simulation.relay(box).status().stands_by)
+
+
+@pytest.mark.usefixtures("any_box")
+@pytest.mark.parametrize("more_links", [(), ("hx",)], ids=["alone", "with an idle neighbour of its own"])
+def test_a_box_that_was_replaced_a_moment_ago_stalls_no_stream_when_it_is_switched_on_again(more_links):
+    simulation = second_box("ab", Crash(10, "h"), Restart(40, "h"), more_links=more_links)
+    simulation.run_until(30)
+    assert ask(simulation, "c", Start(Stream("s", "b", LADDERS["flat"], 30))).result is Result.OK
+    grants = []
+    simulation.watch(lambda _, output: isinstance(output, Grant) and grants.append(output.state))
+    assert standing_by(simulation, 70) == "h"
+    assert State.STALLED not in grants and simulation.relay("c").session("s").grant.state is State.ACTIVE
+
+
+def after_a_reboot(*starts, more_links=("hd",)):
+    """The second box takes over while the first is off, and has no link to d."""
+    return second_box("ab", *starts, Crash(30, "h"), Restart(38, "h"), more_links=more_links)
+
+
+@pytest.mark.usefixtures("any_box")
+@pytest.mark.parametrize("route", ["hb", "db", "cd"], ids=["its own", "from its neighbour", "to its neighbour"])
+def test_the_name_moves_once_for_a_stream_that_needs_the_first_box_and_the_others_resume_within_10_s(route):
+    simulation = after_a_reboot(start(1, route), start(1, "cb", "carried"))
+    assert standing_by(simulation, 50) == "n"
+    assert simulation.grant("s").state is simulation.grant("carried").state is State.ACTIVE
+    lines = simulation.finish()
+    assert states(lines, "s", since_s=50) | states(lines, "carried", since_s=50) <= {State.ACTIVE}
+
+
+@pytest.mark.usefixtures("any_box")
+def test_the_name_does_not_keep_moving_while_each_box_has_a_stream_that_needs_it():
+    simulation = after_a_reboot(start(1, "db"), start(32, "nb", "other"), more_links=("hd", "nx"))
+    simulation.run_until(38)
+    assert simulation.grant("other").state is State.ACTIVE
+    assert standing_by(simulation, 50) == "n"
+    epochs = [epoch_of(simulation.hosts[name]) for name in "hn"]
+    assert standing_by(simulation, 70) == "n"
+    assert epochs == [epoch_of(simulation.hosts[name]) for name in "hn"]
+
+
+@pytest.mark.usefixtures("any_box")
+def test_a_start_does_not_move_the_name_but_the_first_box_has_it_again_once_the_second_is_idle():
+    simulation = after_a_reboot(start(1, "cb", "carried"), start(42, "db", "late"), Stop(55, "carried"))
+    assert standing_by(simulation, 54) == "h"
+    assert standing_by(simulation, 65) == "n"
+    assert states(simulation.finish(), "carried", since_s=38) <= {State.ACTIVE, State.STOPPED}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/slow-relays-and-second-boxes.md")
+def test_the_second_boxs_streams_run_on_when_the_name_moves_for_a_stream_that_needs_the_first():
+    lines = after_a_reboot(start(1, "db"), start(1, "cb", "carried")).finish()
+    assert State.STALLED not in states(lines, "carried", since_s=38)
 
 
 def test_a_box_that_has_replaced_another_for_ten_minutes_keeps_the_name_when_that_is_switched_on_again():
@@ -113,12 +182,14 @@ def is_carried_from_55_s(*events, more_links):
     return rates(lines, "s")[-1].state is State.ACTIVE and rates(lines, "s")[-1].t < 55
 
 
+@pytest.mark.usefixtures("any_box")
 @pytest.mark.parametrize("upset", UPSETS)
 @pytest.mark.parametrize("more_links", [(), ("nx",)], ids=["alone", "with a neighbour of its own"])
 def test_a_second_box_that_cannot_replace_the_first_does_not_keep_its_streams_stalled(more_links, upset):
     assert is_carried_from_55_s(*UPSETS[upset], more_links=more_links)
 
 
+@pytest.mark.usefixtures("any_box")
 def test_streams_resume_after_a_power_cut_whichever_of_two_boxes_with_neighbours_of_their_own_boots_first():
     assert all(is_carried_from_55_s(*power_cut(order), more_links=("nx",)) for order in ("abchn", "abcnh"))
 
@@ -163,6 +234,12 @@ def test_a_restart_is_not_taken_for_a_second_box():
     for tenth in range(202, 400):
         simulation.run_until(tenth / 10)
         assert not any(simulation.relay(name).status().duplicate_names for name in "hab")
+
+
+@pytest.mark.parametrize("off_s", [0.1, 0.5, 1, 2])
+def test_a_reboot_that_nobody_has_noticed_keeps_every_promise(off_s):
+    events = start(1, "ab"), start(1, "hb", "own"), Crash(20, "h"), Restart(20 + off_s, "h")
+    kept_promises(mesh(["ha", "hb"], *events), hazards=Hazards(power_cuts=True, reboots=True))
 
 
 def test_no_stream_reaches_a_box_that_stands_by_in_air_that_its_neighbour_cannot_see():

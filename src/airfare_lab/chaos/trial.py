@@ -230,7 +230,8 @@ def _draw_hazards(rng: Random, climate: Climate, scenario: Scenario, timetable: 
     processors = _draw_processors(rng, climate, relays, timetable)
     kept = rng.choice([0, 0.5])  # a missing sync shows only if every copy of the write is lost
     hazards = Hazards(tuple(losses), tuple(disks), tuple(jumps), power_cuts, overhearing, replayed, processors, kept)
-    return replace(hazards, backups=Random(f"{scenario.seed}/backups").random() < 0.5)
+    reboots = power_cuts and scenario.seed >= FIRST_FRESH_SEED
+    return replace(hazards, reboots=reboots, backups=Random(f"{scenario.seed}/backups").random() < 0.5)
 
 
 def _draw_processors(

@@ -89,6 +89,9 @@ class Hazards(Struct, frozen=True):
     # every earlier state of the disk. Turn it on, as chaos does, to test the ledger. See
     # journal/bugs/a-forced-change-of-replicas.md.
     backups: bool = False  # an old disk is as it was at any earlier time, and not 10 s before the crash
+    # Gains a test of the wait that tells a reboot from a clone. Off because a real reboot takes so long that neighbours
+    # have missed the relay, and do not wait. Chaos turns it on. See journal/slow-relays-and-second-boxes.md.
+    reboots: bool = False  # every restart is on a new boot of the kernel, however quick
 
 
 NO_HAZARDS = Hazards()

@@ -42,3 +42,12 @@ def test_a_home_with_an_old_disk_saves_a_cap_although_one_of_its_two_neighbours_
 @pytest.mark.slow
 def test_a_start_is_answered_although_it_needs_the_seats_of_streams_from_beyond_a_dead_relay():
     assert not play(72003409).broken
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/slow-relays-and-second-boxes.md")
+def test_a_home_that_loses_its_disk_with_no_neighbour_in_reach_lists_its_streams_ten_minutes_later():
+    broken = play(94000112).broken
+    if broken.keys() - {"driver"}:
+        pytest.fail(f"more than the known bug: {broken}")
+    assert not broken

@@ -8,6 +8,7 @@ from airfare.protocol.clock import Clock
 from airfare.protocol.schema import SCHEMA
 from airfare.protocol.transport.boxes import Boxes
 from airfare.protocol.transport.datagram import Keyring
+from airfare.protocol.transport.message import Stake
 from airfare.protocol.transport.peers import Peers
 
 CHANNEL = frozenset({1})
@@ -24,6 +25,9 @@ class Bare:
 
     def on_restart(self, peer):
         self.restarts += 1
+
+    def stake(self):
+        return Stake()
 
     def __getattr__(self, callback):
         return lambda *arguments: None

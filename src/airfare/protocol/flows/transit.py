@@ -123,6 +123,11 @@ class Transit:
     def carries_streams(self) -> bool:
         return any(flow.wish.standing is Standing.ADMITTED for flow in self._flows)
 
+    def admitted_flows(self) -> list[Flow]:
+        """Returns the flows of admitted streams, but for orphans."""
+        flows = [flow for flow, wiring in self._flows.items() if wiring.upstream]
+        return [flow for flow in flows if flow.ask.wish.standing is Standing.ADMITTED]
+
     def open(self, opened: Open, ask: Ask, upstream: Upstream, sender: Peer | None = None) -> Flow:
         way = next_hop_of(opened, self.peers.name, self._next_hop, self.max_hops)
         flow = Flow(self.peers.name, way.next_hop, opened, ask, sender)

@@ -1,26 +1,37 @@
-"""Remembers which box usually has each neighbour's name, so that a stray box of that name does not displace it.
+"""Chooses between two boxes that answer to a neighbour's name, and remembers which one usually has it.
 
-A box is known by a number that comes from its store and its hardware. The same number with a new epoch is a restart,
-and is accepted at once. Another is accepted only if the box in use does not answer, as after its disk was replaced.
+A box is known by a number that comes from its store and its hardware, which a clone shares. So its answers also name
+its boot. A new epoch of the same box and boot is a restart of the process, and is accepted at once. Any other is
+accepted if the box in use does not answer a poll. If that does answer, there are two:
+
+    the box in use     the newcomer is the usual box, or a clone     it is any other
+    carries streams    it is deferred, unless it takes the name back  it stands by for good
+    carries none       it gets the name                              it gets the name only if it carries streams
+
+A deferred box stands by until it is needed, or the other carries no stream (`duplicates.py`).
 """
 
 from collections.abc import Callable
-from typing import NamedTuple
+from dataclasses import dataclass
 
 from msgspec import DecodeError, msgpack
 
 from airfare.protocol.clock import Alarm
 from airfare.protocol.transport.constants import NEW_BOX_S, RIVAL_WAIT_S
+from airfare.protocol.transport.message import Displaced, Pong, Reason
 from airfare.protocol.transport.peer import Peer
 
 UNKNOWN = 0
 BOX_NUMBERS = 2**32 - 1
+UNHEARD = Pong(0, 0)
 
 
-class Rival(NamedTuple):
-    """An epoch of another box than the usual one, which has proved itself and waits."""
+@dataclass(slots=True)
+class Rival:
+    """An epoch of another box or boot than the one in use, which has proved itself and waits."""
 
     epoch: int
+    proof: Pong
     last_poll: int  # that we had sent by then
     until: float
 
@@ -28,58 +39,90 @@ class Rival(NamedTuple):
 class Boxes:
     """It lasts as long as the process."""
 
-    def __init__(self, box_id: int, saved: bytes | None, save: Callable[[dict[str, int]], None]) -> None:
+    def __init__(
+        self, box_id: int, saved: bytes | None, save: Callable[[dict[str, int]], None], boot_id: int = 0
+    ) -> None:
         """`saved` encodes what `save` was last given. Raises ValueError if it is damaged."""
-        self.own, self._save = 1 + box_id % BOX_NUMBERS, save
+        self.own, self.boot, self._save = 1 + box_id % BOX_NUMBERS, boot_id, save
         try:
             self._usual = msgpack.decode(saved, type=dict[str, int]) if saved else {}  # by name
         except DecodeError as error:
             raise ValueError(f"its neighbours' boxes are damaged: {error}") from None
-        self._in_use: dict[str, int] = {}
+        self._in_use: dict[str, Pong] = {}  # the latest answer in which each has named itself
         self._contested: set[str] = set()  # the names at which the box in use has been preferred to another
         self._rivals: dict[str, Rival] = {}
+        self._deferred: dict[str, int] = {}  # the epochs
 
-    def is_preferred(self, peer: Peer) -> bool:
-        """Whether the box in use keeps this name against a stray one, which must then not try to take it back."""
-        return peer.name in self._contested
+    def has_a_rival(self, peer: Peer) -> bool:
+        return peer.name in self._rivals
 
-    def must_wait(self, peer: Peer, epoch: int, box: int, last_poll: int) -> bool:
+    def notice_for(self, peer: Peer, epoch: int) -> Displaced:
+        """Returns what to tell an epoch that does not have the peer's name here."""
+        in_use, is_deferred = self._in_use.get(peer.name, UNHEARD), self._deferred.get(peer.name) == epoch
+        reason = Reason.STREAMS if peer.name in self._contested and not is_deferred else in_use.took_name_for
+        return Displaced(epoch, peer.stands_by or not peer.alive, reason, in_use.stake, is_deferred)
+
+    def must_wait(self, peer: Peer, epoch: int, proof: Pong, last_poll: int) -> bool:
         """Whether an epoch that has proved itself must wait, because the box in use may still be there."""
-        is_known = box in (UNKNOWN, self._usual.get(peer.name), self._in_use.get(peer.name))
-        if is_known or not peer.reachable or peer.stands_by:
+        in_use = self._in_use.get(peer.name, UNHEARD)
+        is_a_restart = proof.box == UNKNOWN or (proof.box, proof.boot) == (in_use.box, in_use.boot)
+        if is_a_restart or not peer.reachable or peer.stands_by:
+            return False
+        is_needed = in_use.took_name_for < proof.took_name_for == Reason.STREAMS
+        if self._is_familiar(peer, proof.box) and (is_needed or peer.forgotten):
             return False
         rival = self._rivals.get(peer.name)
         if rival is None or rival.epoch != epoch:
-            rival = self._rivals[peer.name] = Rival(epoch, last_poll, peer.clock.now + RIVAL_WAIT_S)
+            rival = self._rivals[peer.name] = Rival(epoch, proof, last_poll, peer.clock.now + RIVAL_WAIT_S)
         if peer.clock.now >= rival.until:
             return False
-        peer.challenge()
-        Alarm(peer.clock, lambda: _poll(peer)).within(peer.retry_s)  # in case that poll was too soon, or is lost
+        _poll_twice(peer)
         return True
 
-    def on_pong(self, peer: Peer, number: int) -> None:
-        """If the box in use answers a poll that is later than a rival's answer, there are two, and the rival loses."""
-        if peer.name in self._rivals and number > self._rivals[peer.name].last_poll:
-            peer.handshake.retire(self._rivals.pop(peer.name).epoch)
-            self._contested.add(peer.name)
+    def on_pong(self, peer: Peer, pong: Pong) -> None:
+        """If the box in use answers a poll that is later than a rival's answer, there are two."""
+        name, rival = peer.name, self._rivals.get(peer.name)
+        if pong.box != UNKNOWN:
+            self._in_use[name] = pong
+        if rival is None or pong.number <= rival.last_poll:
+            return
+        is_familiar = self._is_familiar(peer, rival.proof.box)
+        if not pong.stake.carries_some and (is_familiar or rival.proof.stake.carries_some):
+            if peer.clock.now < rival.until:
+                rival.until = peer.clock.now
+                _poll_twice(peer)  # Its next answer is accepted.
+            return
+        peer.handshake.retire(self._rivals.pop(name).epoch)
+        if is_familiar:
+            self._deferred[name] = rival.epoch
+        else:
+            self._contested.add(name)
 
-    def on_verified(self, peer: Peer, box: int) -> None:
-        name, before = peer.name, self._in_use.get(peer.name)
-        self._in_use[name] = box
+    def on_verified(self, peer: Peer, proof: Pong) -> None:
+        name, box, before = peer.name, proof.box, self._in_use.get(peer.name)
+        self._in_use[name] = proof
         self._rivals.pop(name, None)
         if box == self._usual.get(name):
-            if before not in (None, box):
+            if before and before.box != box:
                 self._contested.add(name)
-        elif name not in self._usual:
-            self._adopt(peer, box)
         else:
             self._contested.discard(name)
-            Alarm(peer.clock, lambda: self._adopt(peer, box)).within(NEW_BOX_S)
+            Alarm(peer.clock, lambda: self._adopt(peer, box)).within(NEW_BOX_S if name in self._usual else 0)
+
+    def _is_familiar(self, peer: Peer, box: int) -> bool:
+        """Whether it is the usual box, or the one in use, or a clone of either."""
+        return box in (self._usual.get(peer.name), self._in_use.get(peer.name, UNHEARD).box)
 
     def _adopt(self, peer: Peer, box: int) -> None:
-        if self._in_use[peer.name] == box != UNKNOWN and peer.reachable:
+        if self._in_use[peer.name].box == box != UNKNOWN and peer.reachable:
             self._usual[peer.name] = box
             self._save(self._usual)
+
+
+def _poll_twice(peer: Peer) -> None:
+    """The first poll may be too soon after the last, or be lost."""
+    peer.challenge()
+    Alarm(peer.clock, lambda: _poll(peer)).within(peer.retry_s)
 
 
 def _poll(peer: Peer) -> None:
