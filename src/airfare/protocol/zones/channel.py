@@ -268,7 +268,7 @@ class Channel:
             due = self._eligible_since + (c.TAKEOVER_S if best and not self._awaits_its_streams else self._election_s())
             if best and self._transit.peers.pace.is_behind:  # It has no time for the work that another is doing.
                 due = max(due, self._clock.now + self._host.rng.uniform(c.TAKEOVER_S, c.LATEST_TAKEOVER_S))
-            if self._clock.now >= due:
+            if self._clock.now >= due or (best and self._must_reunite(best)):
                 self._office = self._host.take_office(self.number, self._host.seniority)
             else:
                 self._alarm.by(due)
@@ -284,6 +284,15 @@ class Channel:
         """Whether admitted streams cross us, and none has resumed. A later takeover would make them begin again."""
         flows = self._flows()
         return not any(flow.layers for flow in flows) and any(flow.wish.standing >= Standing.ADMITTED for flow in flows)
+
+    def _must_reunite(self, best: Zone) -> bool:
+        """Whether we are a hub whose streams have yet to resume, and roofs have split our village into small zones.
+
+        That happens in a power cut, since roofs are back first. Streams resume slowly across several zones, and a hub
+        that is busy with them would take over just in time to make them all begin again.
+        """
+        is_owed_streams = self._is_recovering and any(guard.owed_kbps for guard in self.guards.values())
+        return best.seniority[0] == 1 < self._host.seniority[0] and (is_owed_streams or self._awaits_its_streams)
 
     def _election_s(self) -> float:
         """Returns how long to wait for a senior relay to take office. The waits differ, so that few take it at once."""
