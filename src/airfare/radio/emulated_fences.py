@@ -1,7 +1,6 @@
 """Makes streams on an emulated radio wait for fences, as on a rooftop, although no other traffic needs fencing in.
 
-A radio that has sent a stream for a second lets small starts skip the wait. On a rooftop it shares that allowance with
-the other such radios that it hears. Here it always assumes `SHARERS` of them.
+A radio that has sent a stream for a second has a fence that stands, so small starts there can skip the wait.
 """
 
 from collections import defaultdict
@@ -11,9 +10,8 @@ from msgspec.structs import replace
 
 from airfare.model.stream import MAX_CHANNEL
 from airfare.protocol.ports import LinkUse, Survey
-from airfare.radio.fence import Bid, Fence, Load
+from airfare.radio.fence import Fence, Load
 
-SHARERS = 2
 MOVE_S = 0.25  # the least time between two looks at the relay's streams
 
 
@@ -36,5 +34,5 @@ class EmulatedFences:
         before = [fence.step_share for fence in self._fences.values()]
         for channel, fence in self._fences.items():
             if channel in fragile or fence.bid:
-                fence.step(now, Load(is_fragile=channel in fragile), [Bid(protecting=SHARERS)])
+                fence.step(now, Load(is_fragile=channel in fragile), ())
         return before != [fence.step_share for fence in self._fences.values()]

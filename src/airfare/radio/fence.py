@@ -20,14 +20,13 @@ from typing import Annotated, TypeAlias
 
 from msgspec import Meta, Struct
 
-from airfare.protocol.ports import FENCES_MOVE_S
+from airfare.protocol.ports import FENCES_MOVE_S, STEP_SHARE
 
 FILLED = 0.98  # of the airtime, by all the fences together
 MARGIN = 1.1  # A radio has this many times its grants, for their headers and for other traffic's 5%.
 LEAST_MARGIN = 1.05  # Where that does not fit, it has only enough for the headers.
 BID_LASTS_S = 3.5  # so that a relay which has died slows nobody for 5 s
 MAKE_ROOM_S = 0.6  # for a bid to travel two hops in hurried beacons, and for the fences there to be lowered
-STEP_SHARE = 0.1  # of the airtime. An excess of this much, until the fences have moved, queues for only 60 ms.
 IDLE_WEIGHT = 0.08  # of all the idle radios around one, together. A radio that wants all it can get has at least 1
 LEAST_SPARE = 0.01  # of the airtime, even if grants take it all, so that connections stay open
 FULL = 0.85  # A radio that uses this much of its spare airtime wants more.
@@ -49,7 +48,6 @@ class Bid(Struct, frozen=True, array_like=True):
     crowd: Annotated[int, Meta(ge=1, le=10**6)] = 1  # how many radios it hears
     offer: Amount | None = None  # airtime for each unit of weight, if it sends or hears a fragile stream
     margin: Annotated[float, Meta(ge=1, le=2)] = MARGIN  # that fits for the grants around it
-    protecting: Annotated[int, Meta(ge=0, le=10**6)] = 0  # of itself and those that it hears, how many are fragile
 
 
 class Load(Struct, frozen=True):
@@ -68,7 +66,7 @@ class Fence:
         self.bid: Bid | None = None
         self.spare: float | None = None  # the airtime that it may fill besides its grants and their margin, if limited
         self.margin = MARGIN
-        self.step_share = 0.0  # the airtime that new streams from here may take before the fences have moved
+        self.step_share = 0.0  # the airtime that a new stream from here may take before the fences have moved
         self._protects_since = math.inf
         self._weight = 0.0
         self._peak = 0.0
@@ -77,10 +75,9 @@ class Fence:
     def step(self, now: float, load: Load, heard: Sequence[Bid]) -> None:
         """`heard` has a bid for each radio in reach on the channel. It is empty for one that has announced none."""
         offers = [each.offer for each in heard if each.offer is not None]
-        protecting = load.is_fragile + sum(each.is_fragile for each in heard)
-        sharers = max([protecting, *(each.protecting for each in heard)])
+        protecting = load.is_fragile or any(each.is_fragile for each in heard)
         self._protects_since = min(self._protects_since, now) if load.is_fragile else math.inf
-        self.step_share = STEP_SHARE / sharers if now >= self._protects_since + FENCES_MOVE_S else 0
+        self.step_share = STEP_SHARE if now >= self._protects_since + FENCES_MOVE_S else 0
         if not (protecting or offers):
             self.bid = self.spare = None
             return
@@ -96,7 +93,7 @@ class Fence:
         is_waiting = now < self._raised_at + MAKE_ROOM_S
         self.spare = min(share, self.spare) if is_waiting and self.spare else share
         offered = offer if protecting else None
-        self.bid = Bid(min(load.reserved, 1), self._weight, load.is_fragile, crowd, offered, margin, protecting)
+        self.bid = Bid(min(load.reserved, 1), self._weight, load.is_fragile, crowd, offered, margin)
 
     def _reweigh(self, now: float, load: Load, least: float) -> None:
         self._peak = max(load.other, self._peak * 0.5 ** ((now - self._stepped_at) / PEAK_HALF_LIFE_S))

@@ -16,6 +16,7 @@ from airfare.protocol.allocation import constants as c
 from airfare.protocol.allocation.books import NO_RULING, Group, Link, Move, Path, Room
 from airfare.protocol.allocation.facts import AllocatorListener, Clearance, LinkFacts, LinkLoad, PathFacts, Ruling
 from airfare.protocol.allocation.fallback import plain_plan_on_failure
+from airfare.protocol.allocation.leeway import Leeway
 from airfare.protocol.allocation.overloads import Overloads
 from airfare.protocol.allocation.policy import Policy
 from airfare.protocol.allocation.radio_limits import is_over_ceiling, radio_limits
@@ -48,6 +49,7 @@ class Allocator:
         self._sharing = ThriftySharing(self._zone, policy, self._may_rise)
         self.pooling = self._sharing.pooling
         self._overloads = Overloads()
+        self._leeway = None if is_cable else Leeway()
         self._reports = Reports(channel)
         self.worker = Worker(clock)  # which makes the plans. No fact may change except in its actions
         self._alarm = Alarm(clock, lambda: self.worker.decide(self._plan))
@@ -150,6 +152,8 @@ class Allocator:
         now, zone, sharing = self._clock.now, self._zone, self._sharing
         self._clearances.clear()
         self._take_in(now)
+        if self._leeway:
+            self._leeway.review(now)
         self._admit(now)
         self._preempt(now)
         self._aim(sharing.classify())
@@ -452,9 +456,9 @@ class Allocator:
             path.cause = self._reports.cause(path) if path.obstacle or explains else None
         groups = self._reports.spare_air(path) if facts.terms.borrows else ()
         allowed = self._sharing.allowed(path)
-        ruling = Ruling(
-            reserved, path.limit, allowed, path.obstacle, path.cause, last.price, path.thin_to, groups, path.tolls
-        )
+        at_once = self._leeway.take(path, reserved) if self._leeway else reserved
+        limits = reserved, path.limit, allowed, path.obstacle, path.cause
+        ruling = Ruling(*limits, last.price, path.thin_to, groups, path.tolls, at_once)
         # Its contact may still hold an obstacle of ours from an earlier tenure, for which the other zone waits in turn.
         is_owed = last is NO_RULING and facts.obstacle_elsewhere
         is_news = ruling != last or reserved != facts.reserved or self._sharing.has_news(path)

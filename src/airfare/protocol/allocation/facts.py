@@ -75,6 +75,7 @@ class Ruling(NamedTuple):
     thin_to: int = MAX_LAYERS  # the most layers that the first relay of the zone forwards
     groups: tuple[GroupAir, ...] = ()  # the fullest, for a stream that borrows
     tolls: tuple[float, ...] = ()  # in a bargain, what each upper layer costs the zone's other streams in utility
+    at_once: int = 0  # of the reserved layers, those for which its sender need not wait for fences
 
 
 class Clearance(IntEnum):

@@ -268,10 +268,12 @@ class Flow:
         further, block, permits = self.further, self.block, self._permits()
         limit, allowed = 1 if self._may_miss_a_cut else self.own_cut, self.own_cut
         tolls: Tolls = ()
+        at_once = self.promise.offered
         price, groups, moved = FREE, tuple[GroupAir, ...](), self.moved
         parts: list[Permit | Offer] = [*permits, further] if further else [*permits]
         for part in parts:
             limit, allowed = min(limit, part.limit), min(allowed, part.allowed)
+            at_once = min(at_once, part.at_once)
             groups += part.groups
             if part.price != FREE or part.tolls:
                 price, tolls = add_prices(price, part.price), add_tolls(tolls, part.tolls)
@@ -297,6 +299,7 @@ class Flow:
             tolls=tolls,
             warned=self._is_warned(),
             thin_to=self._thinning_upstream(),
+            at_once=at_once,
         )
 
     @property

@@ -114,7 +114,7 @@ class Route(Value, frozen=True, omit_defaults=True, tag=ROUTE):
     version: Count
     path: Annotated[tuple[Name, ...], Meta(min_length=1, max_length=MAX_HOPS + 1)]
     stamps: AllStamps
-    step_kbps: Count  # the least that a hop's `Leeway` has allowed, or `MAX_KBPS` if no hop has fences
+    step_kbps: Count  # the most that it may begin with at once: 0 unless all fences stand, `MAX_KBPS` if it has none
     tail: Name | None = None  # by which it goes on from the last relay
     gaps: Path = ()  # the relays whose links cross routers that run no relay
     delay_ms: Milliseconds = 0  # the time that news takes from the last relay to here, if the path may be too slow
@@ -144,6 +144,7 @@ class Offer(Value, frozen=True, omit_defaults=True, tag=OFFER):
     warned: bool  # every relay from here on knows that the sender is about to leave this path
     tolls: Tolls = ()
     thin_to: Layers = MAX_LAYERS  # the most layers to forward, until the sender has obeyed a cut
+    at_once: Layers = 0  # the sender may rise to this without waiting for fences
 
     def __post_init__(self) -> None:
         check_size(self.cause)
@@ -171,6 +172,7 @@ class Permit(Value, frozen=True, omit_defaults=True, tag=PERMIT):
     cause: Cause | None = None
     groups: Groups = ()
     tolls: Tolls = ()
+    at_once: Layers = 0
 
     def __post_init__(self) -> None:
         check_size(self.cause)

@@ -24,7 +24,6 @@ from airfare.protocol.clock import Alarm, VitalAlarm
 from airfare.protocol.constants import SEAT_S
 from airfare.protocol.flows.constants import FLOWS_PER_STREAM, LONGEST_DROP_S, MAX_FLOWS, UNHEARD_BREAK_S
 from airfare.protocol.flows.flow import Flow
-from airfare.protocol.flows.leeway import Leeway
 from airfare.protocol.flows.messages import ASK, OFFER, OPEN, ROUTE, Ask, Offer, Open, Route, Wish, distance_of
 from airfare.protocol.flows.pulses import Pulses
 from airfare.protocol.flows.routing import Way, next_hop_of
@@ -110,7 +109,6 @@ class Transit:
         self._to: defaultdict[Peer, dict[int, Flow]] = defaultdict(dict)  # by our own slot
         self._slots: defaultdict[Peer, Slots] = defaultdict(Slots)
         self._hops: defaultdict[Peer, Counter[int]] = defaultdict(Counter)
-        self._leeways: defaultdict[int, Leeway] = defaultdict(Leeway)  # by channel
         self._told_delays: dict[Peer, float] = {}  # of each next hop, as our routes have it
         self._outlasting: dict[Flow, float] = {}  # the flows that go on beside a silent neighbour, and until when
         self._patience = VitalAlarm(peers.clock, self._lose_patience)
@@ -461,8 +459,8 @@ class Transit:
             flow.turned_away = True
             return
         flow.target, flow.channel = peer, peer.link.channel
-        if not flow.terms.borrows:
-            flow.step_kbps = self._leeways[flow.channel].take(self._clock.now, peer.link, flow.terms.rates)
+        if not flow.terms.borrows and peer.link.step_share is not None:
+            flow.step_kbps = min(int(peer.link.step_share * peer.link.kbps), flow.step_kbps - 1)
         flow.is_last_relay, flow.crosses_a_gap = peer.is_tail, peer.link.is_gap
         wiring.slot, wiring.serial = self._slots[peer].take(), self.next_serial()
         self._to[peer][wiring.slot] = flow

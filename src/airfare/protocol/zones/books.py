@@ -10,6 +10,8 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import TypeAlias
 
+from msgspec.structs import replace
+
 from airfare.protocol.allocation.allocator import Allocator
 from airfare.protocol.allocation.facts import LinkFacts, PathFacts, Ruling
 from airfare.protocol.flows.messages import FREE, Permit
@@ -175,7 +177,8 @@ class Books:
         lead, old, record = tenure.lead, tenure.permit, tenure.entry.record
         version = record.version = record.version + 1
         rest = to_log_scale(ruling.price), ruling.obstacle, ruling.thin_to, ruling.cause, ruling.groups, ruling.tolls
-        permit = tenure.permit = Permit(lead.slot, lead.tenure, version, reserved, ruling.limit, ruling.allowed, *rest)
+        permit = Permit(lead.slot, lead.tenure, version, reserved, ruling.limit, ruling.allowed, *rest)
+        permit = tenure.permit = replace(permit, at_once=min(ruling.at_once, reserved))
         tenure.usable = [*[each for each in tenure.usable if each.reserved > reserved], permit]
         tenure.entry.member.mailbox.put(permit, _permit_urgency(old, permit, lead))
 

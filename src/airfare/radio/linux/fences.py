@@ -22,6 +22,7 @@ from airfare.radio.linux.shaping.tiers import Tier, fitting_kbps, tier_of, tiers
 NO_BID = Bid()
 LEAST_PACE_KBPS = 128
 """Control traffic ignores the pace, but HTB charges for it. Under a lower one, that debt could last for a minute."""
+LEAP = 0.25  # of the airtime that streams may take at once. A smaller rise waits for the next regular look
 COUNT_S, COUNT_S_PER_LINK = 0.1, 0.002  # between readings of that mix. A hub reads it less often, to bound the cost.
 
 OTHER_ROUTERS = ""  # stands for all the routers in reach that are not known by name
@@ -72,7 +73,7 @@ class Fences:
         before = self._reserved_kbps
         self._reserved_kbps = {name: use.reserved_kbps for name, use in uses.items() if not use.lent}
         return any(
-            kbps - before.get(name, 0) > each.fence.step_share * each.radio_kbps[name]
+            kbps - before.get(name, 0) > LEAP * each.fence.step_share * each.radio_kbps[name]
             for name, kbps in self._reserved_kbps.items() - before.items()
             for each in self._interfaces
             if name in each.radio_kbps
