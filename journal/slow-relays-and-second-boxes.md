@@ -54,3 +54,18 @@ At first every simulated power cut was a new boot, even one of 0.2 s. The wait t
 
 In chaos seeds 93002507 and 94000112, a home lost its disk while it had no neighbour in reach, and none that it met later remembered it. It answers 503 until it has had a live neighbour for ten minutes, and the audit allows 615 s from the restart. In the second run its first neighbour came after 20 s.
 To count the time alone would let a home that has been cut off deny a name as soon as it meets one neighbour, a second before its replica. To lengthen the audit's limit would be a new excuse. So neither has changed, and the second run is saved as an expected failure.
+
+## Slow stewards and their advice
+
+On a sixtieth of a core, `still_mesh(250)` stayed at 80% of the optimum until 40 s. We had blamed the size of its joint problem, but that takes only 108,000 calls, or 3.5 s. A relay that was steward on three channels solved it three times at once. It first finished a problem that later bulletins had already replaced.
+
+| change | the slowest processor on which that mesh reached 95% in 30 s |
+| --- | --- |
+| before | a thirtieth of a core |
+| one solver for a relay, which drops a stale problem, and gives a quick result first | a 140th, and not a 200th |
+| also, a slow steward follows new advice at once, and stays slow from one bargain to the next | a 170th, and not a 200th. On a hundredth it settles after 20 s, against 25 |
+
+The quick search has a beam of 24 and no repacking. A trial of it took 9,000 calls, and was within 2% of the full search on 45 of 46 problems. The other had 90%, so the full search still follows.
+Twelve other meshes all reach the optimum on a sixtieth of a core, and ten of them on a 120th. In these runs no relay had another's solution, which the simulator's cache otherwise allows.
+
+**What is left.** Below a hundredth of a core, every stage is late. A steward surveys its zone only every 6 s, so it finds the air still up to 12 s late, and bulletins take 10 s to spread. Starts are late at that speed too.

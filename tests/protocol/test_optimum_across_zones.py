@@ -148,11 +148,26 @@ def test_stewards_on_a_sixtieth_of_a_core_reach_the_optimum_among_loops_of_large
     assert lowest_share_on_slow_processors(loops_of_large_layers(), call_s) > 0.95
 
 
+@pytest.fixture
+def unshared_results(monkeypatch):
+    """Simulated relays share a process, and so would get each other's solutions for nothing."""
+    monkeypatch.setattr(joint, "_problem", joint._Problem)
+    monkeypatch.setattr(joint, "_search", joint._Problem.search)
+
+
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/deadlines-for-cuts.md")
+@pytest.mark.usefixtures("unshared_results")
 def test_stewards_on_a_sixtieth_of_a_core_reach_the_optimum_among_eight_zones_with_fine_ladders():
     for call_s in 3e-5, 3.2e-5, 3.4e-5:
         assert lowest_share_on_slow_processors(still_mesh(250), call_s) > 0.95
+
+
+@pytest.mark.slow
+@pytest.mark.usefixtures("unshared_results")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/slow-relays-and-second-boxes.md")
+def test_stewards_on_a_two_hundredth_of_a_core_reach_the_optimum_among_eight_zones_with_fine_ladders():
+    for call_s in 0.9e-4, 1e-4, 1.1e-4:
+        assert lowest_share_on_slow_processors(replace(still_mesh(250), duration_s=62), call_s) > 0.95
 
 
 @pytest.mark.slow

@@ -26,7 +26,8 @@ class Bargain:
         self._given: object = None  # the facts that tolls were last worked out from
         self._opened_at = self._changed_at = self._found_at = -math.inf
         self._found: dict[Path, int] = {}
-        self._is_slow = False  # whether a round has needed so long a rest that too few would fit into a bargain
+        self._slow_until = -math.inf  # a round has needed so long a rest that too few would fit into a bargain
+        self._advice: list[int] = []  # at the last round
         self.round_at = -math.inf  # the earliest time for the next answer
         self.closes_at = -math.inf
 
@@ -45,9 +46,12 @@ class Bargain:
             path: (most, path in shared, path.advised, path.facts.tolls, path.tolls, draft.shares(path.route))
             for path, most in highest.items()
         }
-        if given != self._given and (now >= self.round_at or self._found.keys() != highest.keys()):
-            if now > self._changed_at + c.BARGAIN_QUIET_S:
-                self._opened_at, self._is_slow = now, False
+        advice = [path.advised for path in shared]
+        follows_new_advice = now < self._slow_until and advice != self._advice and max(advice) < MAX_LAYERS
+        may_answer = follows_new_advice or now >= self.round_at or self._found.keys() != highest.keys()
+        if given != self._given and may_answer:
+            if follows_new_advice or now > self._changed_at + c.BARGAIN_QUIET_S:
+                self._opened_at, self._advice = now, advice
             self._changed_at = now
             if now < self._opened_at + c.BARGAIN_S:
                 self._take_a_round(draft, highest, shared)
@@ -79,13 +83,14 @@ class Bargain:
         if self._found.keys() != highest.keys():
             self._found, self._found_at = {path: path.target for path in highest}, draft.now
         try:
-            if self._is_slow and all(path.advised < MAX_LAYERS for path in shared):
+            if draft.now < self._slow_until and all(path.advised < MAX_LAYERS for path in shared):
                 self._follow_advice(draft, highest, shared)
             else:
                 self._answer(draft, highest, shared)
         finally:
             self._changed_at = draft.rested_at
-            self._is_slow |= draft.rested_at > draft.now + c.SLOW_ROUND_S
+            if draft.rested_at > draft.now + c.SLOW_ROUND_S:
+                self._slow_until = draft.now + 2 * c.BARGAIN_S
             self.round_at = max(draft.now + c.ROUND_S, self._changed_at)
 
     def _follow_advice(self, draft: Draft, highest: Mapping[Path, int], shared: list[Path]) -> None:

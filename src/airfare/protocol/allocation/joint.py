@@ -16,10 +16,18 @@ from airfare.protocol.allocation.statement import Statement
 from airfare.protocol.worker import breathe
 
 
-def best_layers(statements: Sequence[Statement]) -> dict[int, int]:
-    """Returns the best layers of each demand, whatever it has now."""
+def quick_layers(statements: Sequence[Statement]) -> dict[int, int]:
+    """Returns nearly the best layers of each demand, whatever it has now, for an eighth of the work of the best."""
     problem = _problem(tuple(statements))
-    return dict(zip(problem.ids, problem.best, strict=True))
+    return dict(zip(problem.ids, problem.quick, strict=True))
+
+
+def best_layers(statements: Sequence[Statement]) -> dict[int, int]:
+    """Returns the quick layers unless others are clearly better, since a slow steward may have acted on those."""
+    problem = _problem(tuple(statements))
+    best = _search(problem)
+    is_better = (1 - c.LEAST_SWAP_GAIN) * problem.utility(best) > problem.utility(problem.quick)
+    return dict(zip(problem.ids, best if is_better else problem.quick, strict=True))
 
 
 class _Problem:
@@ -42,22 +50,28 @@ class _Problem:
                         shares[demand.id][place] = shares[demand.id].get(place, 0) + share
         self._shares = {stream: list(each.items()) for stream, each in enumerate(shares.values()) if each}
         self._prices = self._find_prices()
-        self.best = self._search()
+        self._width = max(min(c.SEARCH_WORK // max(sum(self.most), 1), c.MAX_BEAM), 2)
+        self.quick = self._filled_up(self._best_of_all(min(self._width, c.NARROW_BEAM)))
 
     def utility(self, allocation: list[int]) -> float:
         return sum([curve.utility[layers] for curve, layers in zip(self._curves, allocation, strict=True)])
 
-    def _search(self) -> list[int]:
+    def search(self) -> list[int]:
         """Searches among all the streams, and then again among a few neighbours at a time while the rest stand."""
-        width = max(min(c.SEARCH_WORK // max(sum(self.most), 1), c.MAX_BEAM), 2)
-        best = self._best_between([1] * len(self.ids), self.most, width, (1, 0.5))
+        best = self._best_of_all(self._width)
         streams, rng = list(self._shares), Random(0)
         for number in range(min(c.REPACKS_PER_STREAM * len(streams), c.MAX_REPACKS)):
             free = self._neighbours(streams[number % len(streams)], rng)
             lows = [1 if stream in free else layers for stream, layers in enumerate(best)]
             highs = [self.most[stream] if stream in free else layers for stream, layers in enumerate(best)]
             best = max(best, self._best_between(lows, highs, c.NARROW_BEAM, (rng.random(),)), key=self.utility)
-        return self._best_between(best, self.most, c.NARROW_BEAM, (0,))
+        return self._filled_up(best)
+
+    def _best_of_all(self, width: int) -> list[int]:
+        return self._best_between([1] * len(self.ids), self.most, width, (1, 0.5))
+
+    def _filled_up(self, allocation: list[int]) -> list[int]:
+        return self._best_between(allocation, self.most, c.NARROW_BEAM, (0,))
 
     def _neighbours(self, first: int, rng: Random) -> set[int]:
         """Returns a few streams, each of which shares a group with an earlier one."""
@@ -107,3 +121,4 @@ class _Problem:
 
 
 _problem = lru_cache(4)(_Problem)
+_search = lru_cache(4)(_Problem.search)

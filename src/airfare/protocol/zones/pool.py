@@ -19,7 +19,7 @@ from airfare.protocol.allocation.statement import Statement
 from airfare.protocol.clock import Alarm, Clock
 from airfare.protocol.encoding import Count, Value, encode
 from airfare.protocol.zones import constants as c
-from airfare.protocol.zones.advice import Adviser
+from airfare.protocol.zones.advice import Adviser, Solver
 from airfare.protocol.zones.courier import PageWriter
 from airfare.protocol.zones.messages import Borders, Page
 from airfare.protocol.zones.roll import Member
@@ -50,7 +50,7 @@ class _Border(NamedTuple):
 
 
 class Pool:
-    def __init__(self, zone: int, clock: Clock, allocator: Allocator) -> None:
+    def __init__(self, zone: int, clock: Clock, allocator: Allocator, solver: Solver) -> None:
         self._zone, self._clock = zone, clock
         self._pooling = allocator.pooling
         self._couriers: dict[Member, tuple[Borders, PageWriter]] = {}
@@ -59,7 +59,7 @@ class Pool:
         self._unread: dict[int, dict[int, Page]] = {}  # the pages so far of each author's next
         self._reviewed_at = -math.inf
         self._review_alarm = Alarm(clock, lambda: allocator.worker.decide(self._review))
-        self._adviser = Adviser(clock, allocator)
+        self._adviser = Adviser(clock, allocator, solver)
 
     def close(self) -> None:
         self._adviser.close()
