@@ -48,8 +48,8 @@ DEAD_ENDS = {
         "(list the mesh's public prefixes in its `radio.mesh_prefixes`, or give `[]` if there are none)"
     ),
     DeadEnd.UNSHAPED: (
-        "cannot shape the stream's packets, as under flow offloading "
-        "(its log says why, and with `observe_only = true` it passes streams on unshaped)"
+        "cannot shape or count the stream's packets, as under flow offloading or without CAP_NET_ADMIN "
+        "(its log says why, and with `observe_only = true` it needs only to count them)"
     ),
     DeadEnd.LOOKING: "is still finding out where the route leads",
     DeadEnd.MULTIPATH: (

@@ -10,7 +10,7 @@ import pytest
 from airfare.model.marks import ADAPTIVE_MARK, MARKS
 from airfare.model.stream import DeadEnd, Packets
 from airfare.protocol.ports import RouteQuery
-from airfare.radio.linux.arrival import counters, watch
+from airfare.radio.linux.arrival import counters, spots, watch
 from airfare.radio.linux.kernel import Kernel
 from airfare_lab.packets.rooftop import attach
 from tests.radio.linux.roofs import PORT, udp_socket, wall
@@ -28,8 +28,8 @@ def lost_after(bench, monkeypatch):
         clock, found = SimpleNamespace(now=0.0), []
         monkeypatch.setattr(watch, "time", SimpleNamespace(monotonic=lambda: clock.now))
         routing = SimpleNamespace(queries=set(queries), hop_of=lambda _: None, note_news=lambda: None)
-        routing.unconfirmed, routing.version = set(), 0
-        reports = {(each.previous_hop, counters.Key.of(each).digest()): reported for each in queries}
+        routing.unconfirmed, routing.version, routing.can_count = set(), 0, True
+        reports = {(each.previous_hop, spots.Key.of(each).digest()): reported for each in queries}
 
         async def story(enforcer):
             enforcer.resume(sessions)
@@ -46,6 +46,7 @@ def lost_after(bench, monkeypatch):
                     found.append([watching.is_lost(each, DeadEnd.LOOKING) for each in queries])
 
         bench.run(story)
+        run.unconfirmed = [each in routing.unconfirmed for each in queries]
         assert found[-1] == [any(ever) for ever in zip(*found, strict=True)]
         return found[-1]
 
@@ -171,3 +172,69 @@ def test_reports_stall_nothing_while_the_counters_are_being_flushed(bench, lost_
 def test_reports_stall_nothing_where_a_flowtable_takes_packets_past_the_counters(lost_after, monkeypatch):
     monkeypatch.setattr(counters, "offloaded_devices", lambda _: {"mesh0"})
     assert lost_after([PASSING], lambda: None, reported=10) == [False]
+    assert lost_after.unconfirmed == [False]
+
+
+@pytest.mark.parametrize("verdict", ["drop", "accept"])
+def test_a_firewalls_drop_is_noticed_beside_a_flowtable(bench, lost_after, monkeypatch, verdict):
+    monkeypatch.setattr(counters, "offloaded_devices", lambda _: {"mesh0"})
+    wall(bench.here, "input priority 0", f"udp dport {PORT} {verdict}")
+    with udp_socket(bench.there, V4) as out:
+        assert lost_after([PASSING], lambda: send_to(out, ("10.0.0.1", PORT)), reported=10) == [False]
+    assert lost_after.unconfirmed == [verdict == "drop"]
+
+
+VAGUE_STARTS = {
+    "nothing": (V4, None),
+    "only a protocol": (V4, Packets("udp")),
+    "only its sender": (V4, Packets(source="10.64.1.2/32")),
+    "no sender": (V4, Packets("udp", None, PORT)),
+    "a prefix of senders": (V4, Packets("udp", None, PORT, None, "10.64.1.0/24")),
+    "a prefix of viewers": (V4, Packets("udp", None, PORT, "10.0.0.0/28")),
+    "a prefix and no port": (V4, Packets(destination="10.0.0.0/28")),
+    "a prefix of IPv6": (V6, Packets("udp", None, PORT, "fd00::/64")),
+    "another of its sender's addresses": (V6, Packets("udp", None, PORT, None, "fd01::99")),
+    "its sender's IPv4 address": (V6, Packets("udp", None, PORT, None, "10.64.1.2")),
+}
+
+
+@pytest.fixture
+def lan(bench, namespace):
+    bench.here.set("ipv4/ip_forward", 1), bench.here.set("ipv6/conf/all/forwarding", 1)
+    attach(bench.here, host := namespace(), "lan1", "10.64.1.0/24")
+    bench.here.run("ip address add fd01::1/64 dev lan1 nodad")
+    host.run("ip address add fd01::2/64 dev eth0 nodad", "ip -6 route replace default via fd01::1")
+    return host
+
+
+@pytest.mark.parametrize("rule", ["drop", "numgen inc mod 5 != 4 drop"], ids=["all", "most"])
+@pytest.mark.parametrize(("to", "packets"), VAGUE_STARTS.values(), ids=VAGUE_STARTS)
+def test_a_stream_whose_packets_may_be_a_strangers_is_unconfirmed_and_keeps_its_rate_if_none_passes(
+    bench, lan, lost_after, to, packets, rule
+):
+    wall(bench.here, "forward priority 0", f"udp dport {PORT} {rule}")
+    with udp_socket(lan, to) as out:
+        assert lost_after([RouteQuery(to, None, packets)], lambda: send_to(out, (to, PORT))) == [False]
+    assert lost_after.unconfirmed == [rule == "drop"]
+
+
+@pytest.mark.parametrize(
+    ("packets", "size", "every", "is_unconfirmed"),
+    [
+        (None, 60, 1, True),
+        (None, 1200, 5, True),
+        (None, 60, 5, False),
+        (Packets("udp", None, PORT), 60, 5, False),
+        (Packets("tcp"), 1200, 1, False),
+        (Packets(source="10.64.2.0/24"), 1200, 1, False),
+    ],
+    ids=["a call", "slow video", "a scan", "a scan of its port", "another protocol", "another sender"],
+)
+def test_only_dropped_packets_that_may_be_its_own_make_a_stream_unconfirmed(
+    bench, lan, lost_after, packets, size, every, is_unconfirmed
+):
+    wall(bench.here, "forward priority 0", "drop")
+    query, turns = RouteQuery(V4, None, packets), iter(range(1000))
+    with udp_socket(lan, V4) as out:
+        assert lost_after([query], lambda: next(turns) % every or out.sendto(bytes(size), (V4, PORT))) == [False]
+    assert lost_after.unconfirmed == [is_unconfirmed]

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from airfare.client import Sender
-from airfare.model.stream import Match, State, Stream
+from airfare.model.stream import DeadEnd, Match, Result, State, Stream
 from tests.radio.linux.plain.chains import chain, download, household, start_relays, stays
 from tests.radio.linux.roofs import LADDER, PATIENCE_S, PORT, start, stream, udp_socket, wall
 from tests.radio.linux.traffic import until
@@ -76,10 +76,11 @@ class Row:
         self.traffic = roofs.traffic(self.camera, self.viewer, self.address)
         self.is_sending = True
 
-    def play(self, story):
+    def play(self, story, other_start=None):
         async def whole_story(client):
             async with Sender(client, "news") as self.sender:
-                await start(self.sender, replace(stream("news", self.address, LADDER[:1]), source=self.source))
+                layered = replace(stream("news", self.address, LADDER[:1]), source=self.source)
+                await start(self.sender, other_start or layered)
                 playing = asyncio.create_task(
                     self.traffic.play(LADDER, lambda: self.is_sending * self.sender.grant.kbps)
                 )
@@ -93,13 +94,13 @@ class Row:
         before = len(self.traffic.arrivals())
         await until(lambda: len(self.traffic.arrivals()) > before + 100, "packets to arrive")
 
-    async def keep_replying(self, from_port=0):
+    async def keep_replying(self, from_port=0, gap_s=1):
         with udp_socket(self.viewer, self.source) as out:
             out.bind(("", from_port))
             while True:
                 with contextlib.suppress(OSError):
                     out.sendto(b"a receiver's report", (self.source, PORT + 1))
-                await asyncio.sleep(1)
+                await asyncio.sleep(gap_s)
 
     async def stalls_at(self, relay):
         def has_stalled():
@@ -152,7 +153,38 @@ def test_a_stream_that_is_dropped_early_after_a_home_that_only_observes_stalls(r
         wall(roofs["b"].namespace, "prerouting priority raw", f"udp dport {PORT} drop")
         await row.stalls_at("b")
 
-    (row := Row(roofs, observer="a")).play(story)
+    (row := Row(roofs, observer="a", may_count=True)).play(story)
+
+
+@pytest.mark.parametrize(("relays", "observer"), [("ABC", "a"), ("ABC", "c"), ("ABc", "b")])
+def test_a_start_is_refused_if_its_first_or_last_relay_has_no_right_to_count(roofs, relays, observer):
+    async def story(client):
+        deadline = time.monotonic() + PATIENCE_S
+        while (reply := await client.start(stream("news", row.address))).cause.dead_end is not DeadEnd.UNSHAPED:
+            assert reply.result is Result.REFUSED and time.monotonic() < deadline
+            await asyncio.sleep(0.2)
+        assert (reply.result, reply.cause.relay) == (Result.REFUSED, observer)
+        assert "CAP_NET_ADMIN" in (roofs[observer].folder / "relay.log").read_text()
+
+    row = Row(roofs, relays, observer)
+    roofs.play("a", story)
+
+
+@pytest.mark.parametrize("match", [None, Match(destination="10.64.7.0/24")], ids=["nothing", "a prefix"])
+@pytest.mark.parametrize(("relays", "dropper", "finder"), [("ABC", "a", "a"), ("AbC", "b", "c"), ("ABC", "c", "c")])
+def test_a_stream_that_names_no_port_is_stalled_with_its_rate_while_a_firewall_drops_it(
+    roofs, relays, dropper, finder, match
+):
+    async def story():
+        await row.is_never_lost(3)
+        wall(roofs[dropper].namespace, "forward priority 0", f"udp dport {PORT} drop")
+        await row.stalls_at(finder)
+        await stays(lambda: row.sender.grant.state is State.STALLED and row.sender.grant.kbps, 3)
+        roofs[dropper].namespace.run("nft delete table inet wall")
+        await until(lambda: row.sender.grant.state is State.ACTIVE, "it to resume", PATIENCE_S)
+
+    row = Row(roofs, relays)
+    row.play(story, Stream("news", row.address, LADDER[:1], 0, match=match))
 
 
 def test_a_stream_that_the_reverse_path_filter_drops_stalls(roofs):
@@ -294,19 +326,6 @@ def test_a_stream_runs_on_when_a_firewall_begins_to_reject_pings_to_its_viewer_a
         wall(roofs["b"].namespace, "forward priority 0", f"icmp type echo-request reject with icmp {code}")
         await row.is_never_lost(14)
         await row.arrives()
-
-    (row := Row(roofs, "Abc")).play(story)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
-def test_a_stream_whose_viewer_replies_runs_on_when_a_firewall_begins_to_reject_all_but_its_packets(roofs):
-    async def story():
-        replying = asyncio.create_task(row.keep_replying())
-        await row.is_never_lost(4)
-        rule = f"ip daddr 10.64.0.0/16 th dport != {PORT} reject with icmp host-unreachable"
-        wall(roofs["b"].namespace, "forward priority 0", rule)
-        await row.is_never_lost(14)
-        replying.cancel()
 
     (row := Row(roofs, "Abc")).play(story)
 

@@ -21,6 +21,9 @@ class Replies:
     _unanswered_since: float = math.inf  # when the first packet was sent after that
     _fell_silent_at: float = math.inf
 
+    def is_talking(self, now: float) -> bool:
+        return now - self._replied_at <= PAUSE_S
+
     def note(self, now: float, *, was_sent_to: bool, has_replied: bool, is_silent: bool, is_absent: bool) -> None:
         """It `is_silent` if it has stopped answering pings, and `is_absent` if its router cannot find it."""
         self._fell_silent_at = min(self._fell_silent_at, now) if is_silent else math.inf

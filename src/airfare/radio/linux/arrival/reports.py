@@ -13,7 +13,7 @@ from msgspec import Struct
 
 from airfare.model.stream import Name
 from airfare.radio.frames import BadFrame, seal, unseal
-from airfare.radio.linux.arrival.counters import DIGEST_BYTES
+from airfare.radio.linux.arrival.spots import DIGEST_BYTES
 
 PURPOSE = b"airfare report"
 STREAMS_PER_FRAME = 160

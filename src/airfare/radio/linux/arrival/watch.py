@@ -2,11 +2,12 @@
 
 A relay expects to pass on the packets that the previous relay reports having sent, and those that enter it from the
 stream's sender. If none of them leaves it, the stream has no route here. It is then tried again, but stays unconfirmed
-until a packet leaves. A relay that may not count hands the reports on, so the next one answers for both.
+until a packet leaves. A relay that may not count hands the reports on, so the next one answers for both. It can
+therefore be neither the first relay of a stream nor the last.
 
-Where a stream leaves the mesh, the machine that takes its packets must answer ARP or neighbour discovery. `replies` has
-the rule for a viewer behind plain routers, and `feedback` the one for a viewer that acknowledges the stream.
-An idle stream loses nothing, and is never stalled.
+Where a stream leaves the mesh, the machine that takes its packets must answer ARP or neighbour discovery. If a router
+in a tail calls its viewer unreachable, the stream's own acknowledgements overrule that, and it is tried now and then so
+that they can. `evidence` weighs what is known of each stream. An idle stream loses nothing, and is never stalled.
 """
 
 import asyncio
@@ -14,78 +15,49 @@ import logging
 import math
 import time
 from collections import defaultdict
-from collections.abc import Callable, Container, Mapping, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Callable, Mapping, Sequence
+from ipaddress import ip_network
 
+from airfare.model.stream import Packets
 from airfare.protocol.ports import RouteQuery
-from airfare.radio.linux.arrival.counters import Counters, Key, Point, Reading, Spot
+from airfare.radio.linux.arrival.counters import Counters, Reading
+from airfare.radio.linux.arrival.evidence import Evidence
 from airfare.radio.linux.arrival.exits import Exits
-from airfare.radio.linux.arrival.feedback import Feedback
-from airfare.radio.linux.arrival.loss import Loss
-from airfare.radio.linux.arrival.replies import Replies
 from airfare.radio.linux.arrival.reports import Reports
+from airfare.radio.linux.arrival.spots import Key, Point, Spot
 from airfare.radio.linux.forwarding import parse_address
 from airfare.radio.linux.kernel import Address, Kernel, KernelRoute
+from airfare.radio.linux.plain.scout import Doubts
 from airfare.radio.linux.routing import RoutedHop, Routing, Verdict
 from airfare.radio.linux.shaping.entrances import THIS_MACHINE, way_to
+from airfare.radio.linux.shaping.flows import matched_flow
 
 log = logging.getLogger(__name__)
 
 READ_S, SLOWEST_READ_S = 0.5, 0.95  # between readings of the counters
 READ_S_PER_STREAM = 0.0003  # within those bounds, to save processor time
 COMPLAIN_S = 60.0
-FLOWING_PACKETS = 10  # in one reading. TCP sends so many only while they are acknowledged.
 CHECK_S = 5.0  # between checks of the table's elements
-
-
-@dataclass(slots=True)
-class _Watched:
-    key: Key
-    digest: bytes
-    offered: Spot | None  # counts the packets that enter here, if they can be told from a stranger's
-    left: Spot
-    sent: Spot
-    loss: Loss
-    feedback: Feedback
-    answers: list[Spot]  # only beside its sender, since they may take another way back to any other relay
-    returned: Spot | None = None  # once the stream has gone on by a tail
-    replies: Replies = field(default_factory=Replies)
-
-    @property
-    def spots(self) -> list[Spot]:
-        optional = filter(None, (self.offered, self.returned))
-        return [self.key.at(Point.WATCHED), self.left, self.sent, *self.answers, *optional]
-
-    def is_flowing(self, reading: Reading) -> bool:
-        """Whether its TCP gets through a tail. What it had already queued shows that even while it is stalled."""
-        is_answered = self.key.protocol == "tcp" and self.returned and reading.packets(self.returned)
-        return bool(is_answered) and (reading.packets(self.left) or 0) >= FLOWING_PACKETS
-
-    def take(self, now: float, reading: Reading, reported: int) -> bool:
-        """Returns whether any of its packets has left."""
-        left, entered = reading.packets(self.left), (self.offered and reading.packets(self.offered)) or 0
-        if left:
-            self.loss.note_departure(now)
-        elif left is not None and (entered or reported):
-            self.loss.note_missing(now, entered, reported)
-        if self.answers:
-            self.feedback.note(now, entered, sum(reading.packets(each) or 0 for each in self.answers))
-        return bool(left)
+LAN_BITS = 64  # A machine has many IPv6 addresses, and may not send from the one that it asked from.
 
 
 class Watch:
     def __init__(self, routing: Routing, kernel: Kernel, reports: Reports, *, may_count: bool) -> None:
         self.mesh: Sequence[str] = ()  # the names of the mesh interfaces
         self.report: Callable[[RoutedHop, Mapping[bytes, int]], None] = lambda *_: None
-        self.doubted_viewers: Callable[[float], tuple[Container[Address], Container[Address]]] = lambda _: ((), ())
-        self.on_reached: Callable[[Address], None] = lambda _: None  # takes a viewer in a tail that gets its packets
+        self.doubts: Callable[[float], Doubts] = lambda _: Doubts()
+        self.ask_for_tries: Callable[[bool], None] = lambda _: None
         self._routing, self._kernel, self._reports = routing, kernel, reports
         self._counters = Counters() if may_count else None
+        self._note_ability(may_count)
         self._exits = Exits(may_ask=may_count)
-        self._streams: dict[RouteQuery, _Watched | None] = {}
+        self._streams: dict[RouteQuery, Evidence | None] = {}
         self._exit_of: dict[RouteQuery, KernelRoute] = {}
         self._busy_exits: set[KernelRoute] = set()
         self._lost: set[RouteQuery] = set()
+        self._denied_at: dict[Address, float] = {}  # since when routers have called each viewer unreachable
+        self._reached: set[Address] = set()  # the viewers in tails whose streams show that they are not
+        self._overruling: set[RouteQuery] = set()  # the streams to the former that go by their own evidence
         self._check_at = self._complain_at = -math.inf
         self._needed, self._has_exits = asyncio.Event(), asyncio.Event()
 
@@ -97,6 +69,11 @@ class Watch:
             self._exit_of[query] = way
             self._has_exits.set()
         return query in self._lost or way in self._exits.absent
+
+    def goes_by_own_evidence(self, query: RouteQuery) -> bool:
+        """Whether a router's word about its viewer must leave it its route, since it is judged here."""
+        each = self._streams.get(query)
+        return bool(each and each.could_show_arrival(time.monotonic())) or parse_address(query.to) in self._reached
 
     async def run(self) -> None:
         try:
@@ -122,10 +99,17 @@ class Watch:
                 self._check_at = now + CHECK_S
                 await self._counters.check()
             await self._counters.write(self.mesh)
+            self._note_ability(not self._counters.is_failing)
+
+    def _note_ability(self, can_count: bool) -> None:
+        if can_count != self._routing.can_count:
+            self._routing.can_count = can_count
+            self._routing.note_news()
+            if not can_count:
+                log.warning("no stream can begin or end here: counting its packets needs `nft` and CAP_NET_ADMIN")
 
     def _judge(self, now: float, reported: Mapping[tuple[str, bytes], int], reading: Reading | None) -> None:
-        lost, busy_exits, (silent, absent) = set(), set(), self.doubted_viewers(now)
-        unconfirmed = set()
+        lost, unconfirmed, busy_exits, doubts = set(), set(), set(), self.doubts(now)
         onward: dict[bytes, tuple[RoutedHop | None, int]] = {}
         for query, each in self._streams.items():
             if each is None:
@@ -134,39 +118,70 @@ class Watch:
             if reading:
                 if each.take(now, reading, sent) and (way := self._exit_of.get(query)):
                     busy_exits.add(way)
-                if each.is_flowing(reading) and not self._routing.hop_of(query):
-                    self.on_reached(each.key.to)
-                sent = reading.packets(each.sent) or 0
+                sent = max(reading.packets(each.sent), sent * reading.is_partial)
+                self._count_more(query, each, reading)
             if each.returned:
                 each.replies.note(
                     now,
-                    was_sent_to=bool(reading and sent),
+                    was_sent_to=bool(reading and not reading.is_partial and sent),
                     has_replied=bool(reading and reading.packets(each.returned)),
-                    is_silent=each.key.to in silent,
-                    is_absent=each.key.to in absent,
+                    is_silent=each.key.to in doubts.silent,
+                    is_absent=each.key.to in doubts.absent,
                 )
-            elif sent and self._counters and _is_a_tail(self._routing.hop_of(query)):
-                each.returned = each.key.at(Point.RETURNED)
-                self._counters.add([each.returned])
-            if each.loss.is_unmended(now) or now >= each.feedback.ceased_at:
+            if each.is_unconfirmed(now):
                 unconfirmed.add(query)
             if each.loss.stalls(now) or each.replies.is_cut_off:
                 lost.add(query)
             elif sent and (hop := self._routing.hop_of(query)):
                 other, _ = onward.get(each.digest, (hop, 0))  # The counter cannot tell two streams' next hops apart.
                 onward[each.digest] = hop if hop == other else None, sent
+        denied, waiting = self._weigh_denials(now, doubts)
         self._busy_exits = busy_exits
-        self._note_lost(now, lost)
-        if unconfirmed != self._routing.unconfirmed:
+        self._note_lost(now, lost if doubts.is_time_to_try else lost | waiting)
+        if (unconfirmed := unconfirmed | denied) != self._routing.unconfirmed:
             self._routing.unconfirmed = unconfirmed
             self._routing.version += 1
         self._report(onward)
+
+    def _count_more(self, query: RouteQuery, each: Evidence, reading: Reading) -> None:
+        enters_a_tail = not each.returned and (hop := self._routing.hop_of(query)) and hop.is_a_tail
+        needs_own_count = reading.is_partial and not (each.is_home or each.fitting)  # Reports are then of no use.
+        if self._counters and (enters_a_tail or needs_own_count):
+            before = each.spots
+            if enters_a_tail:
+                each.returned = each.key.at(Point.RETURNED)
+                each.listen()
+            if needs_own_count:
+                each.fitting = each.key.at(Point.ANY_INSIDE)
+            self._counters.add(each.spots)
+            self._counters.discard(before)
+
+    def _weigh_denials(self, now: float, doubts: Doubts) -> tuple[set[RouteQuery], set[RouteQuery]]:
+        """Returns the streams that have yet to overrule a router's word, and those of them that wait for a try.
+
+        One whose viewer still sends anything need not wait, since a firewall may be rejecting only our questions.
+        """
+        self._denied_at = denied_at = {to: self._denied_at.get(to, now) for to in doubts.unreachable}
+        tailed = {query: each for query, each in self._streams.items() if each and each.returned}
+        self._reached = {e.key.to for e in tailed.values() if e.shows_arrival(now, denied_at.get(e.key.to, now))}
+        overruling = {
+            query: each
+            for query, each in (self._streams.items() if denied_at else ())
+            if each and each.key.to in denied_at and self.goes_by_own_evidence(query)
+        }
+        if overruling.keys() != self._overruling:
+            self._overruling = set(overruling)
+            self._routing.note_news()
+        denied = {query: each for query, each in overruling.items() if each.key.to not in self._reached}
+        waiting = {query for query, each in denied.items() if not each.replies.is_talking(now)}
+        self.ask_for_tries(bool(waiting))
+        return set(denied), waiting
 
     def _note_lost(self, now: float, lost: set[RouteQuery]) -> None:
         if (new := next(iter(lost - self._lost), None)) and now >= self._complain_at:
             self._complain_at = now + COMPLAIN_S
             since = f" from {new.previous_hop}" if new.previous_hop else ""
-            is_past_us = (each := self._streams[new]) and each.replies.is_cut_off
+            is_past_us = (each := self._streams[new]) and not each.loss.stalls(now)
             fault = "the viewer no longer answers" if is_past_us else f"none{since} gets through this router"
             log.warning("a stream's packets to %s do not arrive: %s", new.to, fault)
         if lost != self._lost:
@@ -192,12 +207,12 @@ class Watch:
             if each and self._counters:
                 self._counters.add(each.spots)
 
-    def _watch(self, query: RouteQuery) -> _Watched | None:
+    def _watch(self, query: RouteQuery) -> Evidence | None:
         if (key := Key.of(query)) is None:
             return None
-        spots = self._entrance(query, key), key.at(Point.LEFT), key.at(Point.SENT)
-        answers = key.answers() if self._is_beside_sender(query) else []
-        return _Watched(key, key.digest(), *spots, Loss(key.protocol), Feedback(key.protocol), answers)
+        offered = self._entrance(query, key)
+        fitting = None if query.previous_hop else _any_entrance(query, key, offered)
+        return Evidence(key, offered, fitting, not query.previous_hop, self._is_beside_sender(query))
 
     def _is_beside_sender(self, query: RouteQuery) -> bool:
         source = _one_address(query.packets.source if query.packets else None)
@@ -207,7 +222,7 @@ class Watch:
         """Anyone can send to a viewer's port. So only packets with the sender's address, and from its side, count."""
         named = query.packets.source if query.packets else None
         source = _one_address(named)
-        is_remote = source is not None and source.version == key.to.version and not source.is_loopback
+        is_remote = source is not None and source.version == key.destination.version and not source.is_loopback
         if query.previous_hop:
             return key.at(Point.FROM_MESH, source) if is_remote else None
         entrance = way_to(self._kernel, str(source)) if source else None
@@ -228,8 +243,17 @@ class Watch:
                 self._routing.note_news()
 
 
-def _is_a_tail(hop: RoutedHop | None) -> bool:
-    return bool(hop and hop.interface and not hop.interface.relay_named(hop.relay))
+def _any_entrance(query: RouteQuery, key: Key, offered: Spot | None) -> Spot | None:
+    """At a home, for a stream whose start allows more sources than `offered` counts."""
+    packets = query.packets or Packets()
+    if offered and packets.source and (offered.tally.point is Point.LOCAL or key.destination.version == 4):
+        return None
+    source = _one_address(packets.source)
+    if source:
+        sources = ip_network((source, LAN_BITS), strict=False) if offered else None
+    else:
+        sources = flow.source if (flow := matched_flow(query.to, packets)) else None
+    return key.at(Point.ANY_OUTSIDE, sources=sources)
 
 
 def _exit_of(query: RouteQuery, verdict: Verdict) -> KernelRoute | None:

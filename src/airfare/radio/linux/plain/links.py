@@ -30,7 +30,7 @@ from airfare.radio.linux.plain.gaps import Gaps
 from airfare.radio.linux.plain.link import FenceOrder, PlainLink, SentBytes
 from airfare.radio.linux.plain.pings import Echoer, Interceptor, Pinger
 from airfare.radio.linux.plain.rooms import Rooms
-from airfare.radio.linux.plain.scout import FORGET_S, UNSURE_S, Scout
+from airfare.radio.linux.plain.scout import FORGET_S, UNSURE_S, Doubts, Scout
 from airfare.radio.linux.plain.stated import StatedTails
 from airfare.radio.linux.plain.targets import Target
 from airfare.radio.linux.prefixes import MeshPrefixes
@@ -120,8 +120,8 @@ class PlainLinks:
     def readers(self) -> dict[socket.socket, Callable[[], None]]:
         return {each: partial(self._hear_echoes, version) for version, each in self._pinger.sockets.items()}
 
-    def next_hop(self, way: KernelRoute, entry: TableEntry, to: Address) -> str | DeadEnd:
-        """The link for packets whose next router is no neighbour."""
+    def next_hop(self, way: KernelRoute, entry: TableEntry, to: Address, heeds_routers: bool = True) -> str | DeadEnd:
+        """The link for packets whose next router is no neighbour. A stream may have better evidence than routers'."""
         if not self._pinger.sockets:
             return DeadEnd.NO_RELAY
         now = time.monotonic()
@@ -129,7 +129,7 @@ class PlainLinks:
         router = self._scout.router(now, way)
         if (target := self._scout.destination(now, way, entry, to) or router) is None:
             return DeadEnd.NO_RELAY
-        if target.is_cut_off(now):
+        if target.is_cut_off(now) and (heeds_routers or target.relay or target is router):
             return DeadEnd.NO_ROUTE
         before, target.link = target.link, self._link_to(now, target, to)
         if target.link:
@@ -199,16 +199,11 @@ class PlainLinks:
     def bases_kbps(self) -> dict[str, float]:
         return {self._stated.name_of(tail): use.base_kbps for tail, use in self.uses.items()}
 
-    def doubted_viewers(self, now: float) -> tuple[set[Address], set[Address]]:
-        """Those in tails that have stopped answering pings, and those that their routers cannot find."""
-        silent = {each.address for each in self._scout.destinations.values() if each.is_in_doubt(now)}
-        return silent, self._scout.absent(now)
+    def doubts(self, now: float) -> Doubts:
+        return self._scout.doubts(now)
 
-    def note_reached(self, viewer: Address) -> None:
-        """Its stream's packets have been acknowledged, so it need not wait for its turn among the routers' errors."""
-        for each in self._scout.destinations.values():
-            if each.address == viewer:
-                each.trials_left = 0
+    def ask_for_tries(self, are_wanted: bool) -> None:
+        self._scout.has_streams_to_try = are_wanted
 
     def inlets(self) -> list[Inlet]:
         """Plain routers pass on whatever their households have marked, so none of these is trusted."""

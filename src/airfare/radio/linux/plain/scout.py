@@ -9,7 +9,7 @@ import math
 import os
 import random
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Set
 from ipaddress import ip_network
 from itertools import chain, takewhile
 
@@ -34,6 +34,7 @@ UNSURE_S = 1.0  # for which a target is new
 PAUSE_S = 2.5  # Linux reports a missing route only to a sender that has spared it for 2 s.
 SEARCH_S = 5.0  # between looks for a relay that a target's pings pass
 TRIALS = 2  # in a row that bring no error, after which a mute target is taken to have a route again
+TRY_S = 4.0  # for which streams to unreachable viewers may send, between two pauses. They use up errors too.
 MOST_ASKED = 64  # targets behind one router, after a pause
 LEAST_ECHOES = 2  # from a relay, to show that a route has left it. One may just be the first that a firewall lets by
 ABSENT_S = 7.0  # for which a router's word stands that it cannot find a host
@@ -48,6 +49,15 @@ class _Ping(Struct, frozen=True):
     sent_at: float
 
 
+class Doubts(Struct, frozen=True):
+    """What speaks against the viewers in tails."""
+
+    silent: Set[Address] = frozenset()  # They have stopped answering pings.
+    absent: Set[Address] = frozenset()  # Their routers cannot find them.
+    unreachable: Set[Address] = frozenset()  # A router has no route to them, or a firewall says so.
+    is_time_to_try: bool = False
+
+
 class Scout:
     def __init__(self, kernel: Kernel, pinger: Pinger, greetings: Greetings, prefixes: MeshPrefixes) -> None:
         self.machine = Machine()
@@ -57,6 +67,7 @@ class Scout:
         self.on_passed_relay: Callable[[float, Address], object] = lambda *_: None
         self._searches: deque[bytes] = deque(maxlen=MOST_ASKED)  # the nonces of the pings that look for such relays
         self.moves = 0  # counts the routes that have come to lead elsewhere
+        self.has_streams_to_try = False
         self._kernel, self._pinger, self._greetings = kernel, pinger, greetings
         self._prefixes, self.stamper = prefixes, Stamper()
         self._asker = Asker()  # It asks about a target that is new, or has stopped answering.
@@ -66,7 +77,7 @@ class Scout:
         self._cut_off: set[Target] = set()
         self._paused: dict[KernelRoute, list[Target]] = {}  # Its silent targets get no pings, and then these are first.
         self._asked: list[list[Target]] = []  # the same, once the pause has ended
-        self._pause_turns_at = -math.inf
+        self._pause_turned_at = self._pause_turns_at = self._tries_end_at = -math.inf
         self._out: dict[bytes, _Ping] = {}  # by nonce, oldest first
         self._unjudged: deque[tuple[float, bytes]] = deque()  # when each of the latest counts as lost
         self._new: deque[Target] = deque()
@@ -171,9 +182,17 @@ class Scout:
             _, echoed = self._echoed.popleft()
             echoed.target.passed_at = max(echoed.target.passed_at, echoed.sent_at)
         if now >= self._pause_turns_at:
-            self._judge_trials(asked_at=self._pause_turns_at - PAUSE_S)
-            self._pause_turns_at = now + PAUSE_S
+            self._judge_trials(asked_at=self._pause_turned_at)
+            self._pause_turned_at, self._pause_turns_at = now, now + PAUSE_S
             self._settle_doubts(now)
+            if self.has_streams_to_try and not self._paused and now >= self._tries_end_at + PAUSE_S:
+                self._tries_end_at, self._pause_turns_at = now + TRY_S, now + 2 * PAUSE_S
+
+    def doubts(self, now: float) -> Doubts:
+        targets = self.destinations.values()
+        silent = {each.address for each in targets if each.is_in_doubt(now)}
+        unreachable = {each.address for each in targets if each.relay is None and each.is_cut_off(now)}
+        return Doubts(silent, self.absent(now), unreachable, now < self._tries_end_at)
 
     def absent(self, now: float) -> set[Address]:
         """The hosts that do not answer their routers' ARP or neighbour discovery, although a stand-in answers us.
