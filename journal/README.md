@@ -61,6 +61,8 @@ older ones use older names, and their figures are of the commits that they name.
 | [slow-relays-and-second-boxes](slow-relays-and-second-boxes.md) | Must a busy relay, or a second box of its name, stall its streams? | No. Each stream has its own patience, and the box that carries streams keeps the name. |
 | [the-ledgers-last-wrong-answers](the-ledgers-last-wrong-answers.md) | How does a confirmed stream keep its rank and its name? | Every saved start is admitted, and the earlier of two streams of one name is renamed. |
 | [evidence-from-the-viewer](evidence-from-the-viewer.md) | What shows that a viewer that ignores pings gets its stream? | Its acknowledgements or reports. |
+| [a-streams-own-evidence](a-streams-own-evidence.md) | What counts when routers and a stream's own packets disagree? | The stream's packets. A doubt leaves it its rate. |
+| [remembering-classes](remembering-classes.md) | What holds packets that miss the firewall's rules? | A program in tc that recalls each flow's last class. |
 | [no-stream-where-it-cannot-be-shaped](no-stream-where-it-cannot-be-shaped.md) | What if a relay cannot enforce a grant? | It does not carry the stream. |
 | [a-class-where-the-stream-leaves](a-class-where-the-stream-leaves.md) | Why was a gateway with eight interfaces slow to recover? | Each stream had a class on all of them, and Linux adds a class more slowly the more there are. |
 | [airtime-that-is-not-measured](airtime-that-is-not-measured.md) | What of floods that turn, unheard rivals and bridged fades? | A pace for the worst mix of links, a setting, and the receiver's byte counter. |

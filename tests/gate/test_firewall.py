@@ -7,7 +7,7 @@ from itertools import product
 import pytest
 
 from airfare.radio.linux import enforcer as enforcer_module
-from airfare.radio.linux.shaping.classes import OPEN, STREAMS, UNCLASSED, UNGRANTED, class_id
+from airfare.radio.linux.shaping.classes import STREAMS, UNCLASSED, UNGRANTED, class_id
 from tests.gate.test_gateway import is_gated
 from tests.gate.test_listing import HEAD
 from tests.gate.test_plans import list_households
@@ -138,18 +138,6 @@ def test_a_packet_that_the_firewall_also_marks_or_classes_late_keeps_its_class_a
         assert bench.sent_bytes("1:10") == 10 * FRAME_BYTES <= bench.sent_bytes(class_id(UNCLASSED), "af_mesh0")
 
     class_by_firewall(bench, hook, also)
-    bench.run(story)
-
-
-def test_a_flush_that_no_relay_mends_leaves_nobody_under_its_last_pace(bench):
-    async def story(enforcer):
-        await applied(enforcer)
-        await send_ten(traffic := bench.traffic())  # so that the next ones need not wait for ARP
-        bench.here.run("nft flush ruleset")  # From here on, the relay gets no turn.
-        for _ in range(10):
-            traffic.send(0)
-        assert bench.sent_bytes(class_id(OPEN)) >= 10 * FRAME_BYTES
-
     bench.run(story)
 
 

@@ -13,10 +13,9 @@ from airfare.radio.capacity.pressure import Pressure
 from airfare.radio.linux.datapath.detour import lease_of
 from airfare.radio.linux.datapath.tracked import Tracked
 from airfare.radio.linux.loans import LoanSchedule
-from airfare.radio.linux.shaping.classes import OPEN, STREAMS, Classes, Shaper, class_id
+from airfare.radio.linux.shaping.classes import STREAMS, Classes, Shaper, class_id
 from airfare.radio.linux.shaping.lending import Lender, Loans, Use
 from airfare.radio.linux.shaping.throttle import Throttle
-from tests.gate.test_firewall import send_ten
 from tests.radio.linux.roofs import udp_socket
 from tests.radio.linux.test_enforcer import PORT, V4, applied, bench, matched
 from tests.radio.linux.test_lending import FIRST, HUNGRY, LAST, borrower, ceilings
@@ -33,22 +32,6 @@ def test_a_sender_of_600_byte_payloads_gets_its_whole_grant():
     classes = Classes()
     classes.change({STREAMS.start: Shaper(1000, layered=True)}, [STREAMS.start], Loans())
     assert classes.tree[STREAMS.start].kbps >= 1000 * 642 / 600
-
-
-@pytest.mark.realtime
-@open_bug("without the rules no packet can be told from another, and a dead relay must slow nobody")
-def test_a_cap_holds_between_a_flush_of_the_firewall_and_the_relays_next_turn(bench):
-    async def story(enforcer):
-        enforcer.resume([matched("capped", 500, protocol="udp")])
-        await applied(enforcer)
-        await send_ten(traffic := bench.traffic())
-        before = bench.sent_bytes(class_id(OPEN))
-        bench.here.run("nft flush ruleset")
-        for _ in range(10):
-            traffic.send(0)
-        assert bench.sent_bytes(class_id(OPEN)) < before + 10_000
-
-    bench.run(story)
 
 
 @open_bug("a saved lease begins anew when it is loaded")

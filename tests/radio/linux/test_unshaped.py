@@ -4,6 +4,7 @@ import asyncio
 import fcntl
 import socket
 import struct
+import time
 from ipaddress import ip_address
 
 import pytest
@@ -14,7 +15,8 @@ from airfare.radio.linux import ebpf
 from airfare.radio.linux import enforcer as enforcer_module
 from airfare.radio.linux.datapath.bypass import Bypass, Reading
 from airfare.radio.linux.shaping.unshaped import Unshaped
-from tests.radio.linux.roofs import LADDER, PATIENCE_S, TOP, at_the_top, stream, wrap
+from tests.radio.linux.plain.chains import stays
+from tests.radio.linux.roofs import LADDER, PATIENCE_S, PORT, TOP, at_the_top, stream, udp_socket, wrap
 from tests.radio.linux.test_enforcer import V4, applied, bench, comes_to_pass, session
 from tests.radio.linux.traffic import until
 
@@ -187,3 +189,78 @@ def test_an_interface_that_appears_is_shaped_without_waiting_for_a_check(bench, 
     bench.here.run("ip link del mesh0")
     monkeypatch.setattr(enforcer_module, "CHECK_S", 600)
     bench.run(story)
+
+
+async def forward_unseen(injector, mac, to_mac, source, address):
+    """Sends a stream's frames from a port that the home's kernel knows nothing of, as its switch chip would."""
+    udp = struct.pack("!HHHH", 4000, PORT, 1208, 0) + bytes(1200)
+    words = struct.pack("!BxH4xBB2x4s4s", 0x45, 1228, 64, 17, socket.inet_aton(source), socket.inet_aton(address))
+    checksum = 0xFFFF - sum(struct.unpack("!10H", words)) % 0xFFFF
+    frame = to_mac + mac + IPV4.to_bytes(2) + words[:10] + checksum.to_bytes(2) + words[12:] + udp
+    with injector.entered():
+        raw = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
+    with raw:
+        while True:
+            raw.sendto(frame, ("to-b", 0))
+            await asyncio.sleep(0.02)
+
+
+@pytest.mark.realtime
+@pytest.mark.parametrize("is_from_the_home", [True, False], ids=["from its home", "from another router"])
+def test_offloading_that_no_counter_of_the_home_shows_is_found_by_the_next_relay(roofs, is_from_the_home):
+    def mac_of(name, device):
+        return bytes.fromhex(roofs[name].namespace.run(f"ip -br link show {device}").split()[2].replace(":", ""))
+
+    switch = roofs.namespace()
+    for name, other in "ab", "ba":
+        roofs[name].namespace.join(f"to-{other}", switch, f"to-{name}")
+        roofs[name].add(f"to-{other}", "mbps = 100")
+    switch.run("ip link add br0 up type bridge", "ip link set to-a master br0", "ip link set to-b master br0")
+    roofs.route("ab")
+    roofs.start()
+
+    async def story(client):
+        async with at_the_top(client, "news", roofs["b"].v4) as sender:
+            mac = mac_of("a", "to-b") if is_from_the_home else bytes([2] * 6)
+            sending = asyncio.create_task(
+                forward_unseen(switch, mac, mac_of("b", "to-a"), roofs["a"].v4, roofs["b"].v4)
+            )
+            began = time.monotonic()
+            if is_from_the_home:
+                await stalls_as_unshaped(sender, "a")
+                print(f"it stalled after {time.monotonic() - began:.1f} s")
+            else:
+                await stays(lambda: not (sender.grant.cause and sender.grant.cause.dead_end), 8)
+            sending.cancel()
+
+    roofs.play("a", story)
+
+
+@pytest.mark.realtime
+@pytest.mark.parametrize("kind", ["in software", "in hardware", "a trickle that is forwarded"])
+def test_a_running_stream_stalls_when_offloading_begins(roofs, kind):
+    roofs.wire("a", "b")
+    roofs.route("ab")
+    host, _ = roofs.household("a", "10.64.1.0/24")
+    roofs.start()
+
+    async def trickle():
+        """A tc filter that redirects packets takes them past every `inet` chain, as a fast path does."""
+        redirect = "u32 match ip dport 9 0xffff action mirred egress redirect dev to-b"
+        roofs["a"].namespace.run(
+            "tc qdisc add dev lan1 ingress", f"tc filter add dev lan1 ingress protocol ip {redirect}"
+        )
+        with udp_socket(host, roofs["b"].v4) as out:
+            while True:
+                out.sendto(bytes(400), (roofs["b"].v4, 9))
+                await asyncio.sleep(0.1)
+
+    async def story(client):
+        async with at_the_top(client, "news", roofs["b"].v4) as sender:
+            sending = trickle() if "trickle" in kind else offload("to-b", in_hardware=kind == "in hardware")
+            offloading, began = asyncio.create_task(sending), time.monotonic()
+            await stalls_as_unshaped(sender, "a")
+            print(f"it stalled after {time.monotonic() - began:.1f} s")
+            offloading.cancel()
+
+    roofs.play("a", story)

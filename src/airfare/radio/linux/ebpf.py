@@ -16,8 +16,8 @@ from typing import NamedTuple, TypeAlias
 
 _SYSCALLS = {"x86_64": 321, "aarch64": 280, "riscv64": 280, "arm": 386, "i686": 357, "s390x": 351, "mips64": 5315}
 _SYSCALLS |= {"mips": 4355, "ppc64": 361}
-_CREATE_MAP, _UPDATE, _DELETE, _LOAD = 0, 2, 3, 5
-_ARRAY, _PREFIX_TRIE, _CLASSIFIER = 2, 11, 3
+_CREATE_MAP, _UPDATE, _DELETE, _LOAD, _CREATE_LINK = 0, 2, 3, 5, 28
+_ARRAY, _RECENT_HASH, _PREFIX_TRIE, _CLASSIFIER, _TCX_EGRESS = 2, 9, 11, 3, 47
 _NO_PREALLOCATION, _MAPPABLE = 1, 1 << 10
 _LOG_BYTES = 1 << 16
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -31,8 +31,12 @@ class Register(IntEnum):
 
 class Helper(IntEnum):
     LOOK_UP = 1
+    UPDATE = 2
     MONOTONIC_NS = 5
+    STORE_BYTES = 9
+    MEND_CHECKSUM = 10  # bpf_l3_csum_replace
     REDIRECT = 23
+    LOAD_FROM_FRAME = 26  # bpf_skb_load_bytes
     LOAD_BYTES = 68  # bpf_skb_load_bytes_relative
 
 
@@ -81,16 +85,36 @@ def call(helper: Helper) -> Instruction:
     return Instruction(0x85, constant=helper)
 
 
+def point_at(register: Register, stack_offset: int) -> Program:
+    return [compute(register, "=", Register.STACK), compute(register, "+", stack_offset)]
+
+
 def look_up(map_fd: int, key_offset: int, otherwise: str) -> Program:
     """Leaves in R0 the address of the value for the key that is on the stack."""
-    return [
-        Instruction(0x18, Register.R1, 1, 0, map_fd),  # It takes two instructions to name a map.
-        Instruction(0),
-        compute(Register.R2, "=", Register.STACK),
-        compute(Register.R2, "+", key_offset),
-        call(Helper.LOOK_UP),
-        jump_if(Register.R0, "==", 0, otherwise),
-    ]
+    return [*_name_key(map_fd, key_offset), call(Helper.LOOK_UP), jump_if(Register.R0, "==", 0, otherwise)]
+
+
+def update(map_fd: int, key_offset: int, value_offset: int) -> Program:
+    value = point_at(Register.R3, value_offset)
+    return [*_name_key(map_fd, key_offset), *value, compute(Register.R4, "=", 0), call(Helper.UPDATE)]
+
+
+def _name_key(map_fd: int, key_offset: int) -> Program:
+    """It takes two instructions to name a map."""
+    return [Instruction(0x18, Register.R1, 1, 0, map_fd), Instruction(0), *point_at(Register.R2, key_offset)]
+
+
+def attach_outward(program_fd: int, interface: int) -> int:
+    """Has it see what the interface sends, before any `clsact`, until the returned descriptor is closed.
+
+    This is tcx, which needs Linux 6.6. Raises OSError.
+    """
+    return _bpf(_CREATE_LINK, struct.pack("=4I", program_fd, interface, _TCX_EGRESS, 0))
+
+
+def recent_hash(size: int, key_bytes: int, value_bytes: int) -> int:
+    """Returns the descriptor of a map that makes room by forgetting what has not been looked up lately."""
+    return _bpf(_CREATE_MAP, struct.pack("=5I", _RECENT_HASH, key_bytes, value_bytes, size, 0))
 
 
 def load_classifier(program: Sequence[Instruction | str]) -> int:

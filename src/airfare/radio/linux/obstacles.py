@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import math
 import time
 from collections.abc import Collection, Mapping
 from functools import partial
@@ -19,6 +20,7 @@ from airfare.radio.linux.shaping.unshaped import Unshaped
 log = logging.getLogger(__name__)
 
 MISSING_S = 2.0  # for which rules that have been removed may take to load again, before the streams stall
+TELLING_S = 0.5  # Where nothing holds packets meanwhile, streams stall at once, and until this long after the repair.
 
 
 class Obstacles:
@@ -29,9 +31,11 @@ class Obstacles:
 
     @property
     def unshaped(self) -> Unshaped:
-        lacks_rules = self._lacks_rules
+        lacks_rules, since = self._lacks_rules, time.monotonic() - TELLING_S
+        was_flushed = any(table.missing_since < math.inf or table.mended_at > since for table in self._tables)
         failed = (name for name, queue in self._queues.items() if queue.has_failed or lacks_rules)
-        return Unshaped(self._bypassed.union(failed), self.clashing)
+        exposed = (name for name, queue in self._queues.items() if was_flushed and not queue.outlasts_a_flush)
+        return Unshaped(self._bypassed.union(failed, exposed), self.clashing)
 
     @property
     def lets_marks_through(self) -> bool:

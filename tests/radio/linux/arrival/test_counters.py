@@ -28,6 +28,7 @@ def lost_after(bench, monkeypatch):
         clock, found = SimpleNamespace(now=0.0), []
         monkeypatch.setattr(watch, "time", SimpleNamespace(monotonic=lambda: clock.now))
         routing = SimpleNamespace(queries=set(queries), hop_of=lambda _: None, note_news=lambda: None)
+        routing.links_to = lambda _: []
         routing.unconfirmed, routing.version, routing.can_count = set(), 0, True
         reports = {(each.previous_hop, spots.Key.of(each).digest()): reported for each in queries}
 

@@ -106,6 +106,11 @@ class Reading(Struct, frozen=True):
         packets, size = after.packets - before.packets, after.bytes - before.bytes
         return None if packets < 0 else Count(max(packets, size // SEGMENT_BYTES), size)
 
+    def least_packets(self, spot: Spot) -> int:
+        """An offloaded or reassembled packet counts as one."""
+        before, after = (each.get(spot.tally, {}).get(spot.packed) for each in (self.before, self.after))
+        return max(after.packets - before.packets, 0) if before and after else 0
+
     def packets(self, spot: Spot | None) -> int:
         return count.packets if spot and (count := self.count(spot)) else 0
 

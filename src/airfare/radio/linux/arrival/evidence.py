@@ -11,6 +11,7 @@ from airfare.radio.linux.arrival.feedback import Feedback, Progress
 from airfare.radio.linux.arrival.loss import FORGET_S, Loss
 from airfare.radio.linux.arrival.replies import Replies
 from airfare.radio.linux.arrival.spots import SMALL_BYTES, Key, Point, Spot
+from airfare.radio.linux.arrival.surplus import Surplus
 
 DENSE = 5  # packets in one reading. One that enters is counted twice, before NAT and after it.
 LATELY_S = 2.0  # within which a stream that flows has been acknowledged
@@ -27,6 +28,9 @@ class Evidence:
     returned: Spot | None = None  # once the stream has gone on by a tail
     repeated: Spot | None = None  # These two are counted at its home, and before a tail.
     answers: list[Spot] = field(default_factory=list)
+    from_previous: list[Spot] = field(default_factory=list)  # once more has left than the previous relay has reported
+    surplus: Surplus = field(default_factory=Surplus)
+    surplus_readings: int = 0  # in a row
     replies: Replies = field(default_factory=Replies)
     _progress: Progress = field(default_factory=Progress)
     _feedback: Feedback = field(default_factory=Feedback)
@@ -47,7 +51,7 @@ class Evidence:
     @property
     def spots(self) -> list[Spot]:
         optional = filter(None, (self.offered, self.fitting, self.returned, self.repeated))
-        return [self.key.at(Point.WATCHED), self.left, self.sent, *self.answers, *optional]
+        return [self.key.at(Point.WATCHED), self.left, self.sent, *self.answers, *self.from_previous, *optional]
 
     def listen(self) -> None:
         self.repeated = None if self.key.protocol == "udp" else self.key.at(Point.REPEATED)

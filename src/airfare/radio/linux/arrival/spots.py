@@ -55,6 +55,7 @@ class Point(StrEnum):
     LOCAL = "local"  # from a program on this machine
     FROM_LAN = "from_lan"  # from the stream's source, by the interface that leads back to it
     FROM_MESH = "from_mesh"  # from the stream's source, by a mesh interface
+    FROM_PREVIOUS = "from_previous"  # from the previous relay's MAC address
     ANY_OUTSIDE = "any_outside"  # from any source that the start allows, by no mesh interface
     ANY_INSIDE = "any_inside"  # from any source, by a mesh interface
     LEFT = "left"  # to anywhere, this machine's programs included
@@ -82,7 +83,8 @@ class Tally(Struct, frozen=True, cache_hash=True):
     def declaration(self) -> str:
         address = f"ipv{self.version}_addr"
         types = [address, *["inet_proto"] * self.has_protocol, *["inet_service"] * bool(self.side)]
-        types += {Point.FROM_LAN: [address, "ifname"], Point.FROM_MESH: [address]}.get(self.point, [])
+        more = {Point.FROM_LAN: [address, "ifname"], Point.FROM_MESH: [address], Point.FROM_PREVIOUS: ["ether_addr"]}
+        types += more.get(self.point, [])
         return f"type {' . '.join(types)};" + ("" if self.point is Point.WATCHED else " counter;")
 
     def rules(self) -> Iterator[tuple[str, str]]:
@@ -98,6 +100,8 @@ class Tally(Struct, frozen=True, cache_hash=True):
                 yield "offered", f"{key} . {ip} saddr . iifname {found}"
             case Point.FROM_MESH:
                 yield "offered", f"iifname {MESH} {key} . {ip} saddr {found}"
+            case Point.FROM_PREVIOUS:
+                yield "entering", f"iifname {MESH} {key} . ether saddr {found}"
             case Point.ANY_OUTSIDE:
                 allowed = f"{ip} saddr {self.sources}" if self.sources else ""
                 yield "offered", f"iifname != {MESH} {allowed} {key} {found}"

@@ -25,6 +25,8 @@ from airfare.radio.linux.arrival.evidence import Evidence
 from airfare.radio.linux.arrival.exits import Exits
 from airfare.radio.linux.arrival.reports import Reports
 from airfare.radio.linux.arrival.spots import Key, Point, Spot
+from airfare.radio.linux.arrival.surplus import is_surplus
+from airfare.radio.linux.datapath.receivers import MAC_BYTES
 from airfare.radio.linux.forwarding import parse_address
 from airfare.radio.linux.kernel import Address, Kernel, KernelRoute
 from airfare.radio.linux.plain.scout import Doubts
@@ -47,6 +49,7 @@ class Watch:
         self.report: Callable[[RoutedHop, Mapping[bytes, int]], None] = lambda *_: None
         self.doubts: Callable[[float], Doubts] = lambda _: Doubts()
         self.ask_for_tries: Callable[[bool], None] = lambda _: None
+        self.on_bypass: Callable[[str], None] | None = None  # takes an interface whose packets go round the rules
         self._routing, self._kernel, self._reports = routing, kernel, reports
         self._counters = Counters() if may_count else None
         self._note_ability(may_count)
@@ -93,6 +96,7 @@ class Watch:
         if self._counters and any(self._streams.values()):
             reading = await self._counters.read()
         self._judge(time.monotonic(), reported, reading)
+        self._compare_counts(reported, reading)
         self._follow_streams()
         if self._counters:
             if (now := time.monotonic()) >= self._check_at:
@@ -155,6 +159,36 @@ class Watch:
                 each.fitting = each.key.at(Point.ANY_INSIDE)
             self._counters.add(each.spots)
             self._counters.discard(before)
+
+    def _compare_counts(self, reported: Mapping[tuple[str, bytes], int], reading: Reading | None) -> None:
+        """A report from the next relay is of a `surplus`."""
+        back: defaultdict[RoutedHop, dict[bytes, int]] = defaultdict(dict)
+        surplus_of = {digest for _, digest in reported}
+        for query, each in self._streams.items():
+            if each is None:
+                continue
+            left = count.packets if reading and not reading.is_partial and (count := reading.count(each.left)) else None
+            hop = self._routing.hop_of(query) if each.digest in surplus_of else None
+            received = reported.get((hop.relay, each.digest), 0) if hop and hop.relay != query.previous_hop else 0
+            if each.surplus.note(left, received) and hop and hop.interface and self.on_bypass:
+                self.on_bypass(hop.interface.settings.name)
+            if query.previous_hop and reading and left is not None:
+                expected = reported.get((query.previous_hop, each.digest), 0)
+                each.surplus_readings = (each.surplus_readings + 1) * is_surplus(left, expected)
+                if each.surplus_readings > 1 and (links := self._count_from(query.previous_hop, each)):
+                    back[links[0]][each.digest] = sum(map(reading.least_packets, each.from_previous))
+        for link, packets in back.items():
+            self.report(link, packets)
+
+    def _count_from(self, neighbour: str, each: Evidence) -> list[RoutedHop]:
+        """Other relays may send packets that fit the same start. Returns the links that tell this one's apart."""
+        links = [(hop, mac) for hop, mac in self._routing.links_to(neighbour) if len(mac) == MAC_BYTES]
+        spots = [each.key.at(Point.FROM_PREVIOUS, mac.hex(":")) for mac in sorted({mac for _, mac in links})]
+        if self._counters and spots != each.from_previous:
+            self._counters.add(spots)
+            self._counters.discard(each.from_previous)
+            each.from_previous = spots
+        return [hop for hop, _ in links]
 
     def _weigh_denials(self, now: float, doubts: Doubts) -> tuple[set[RouteQuery], set[RouteQuery]]:
         """Returns the streams that have yet to overrule a router's word, and those of them that wait for a try.

@@ -1,7 +1,8 @@
 """Finds out from an interface's counters that its packets go round the rules, as under flow offloading of any kind.
 
-Offloading in software still passes our queue, where a packet with no class is put in the open one. Offloading in
-hardware passes no queue, so the device then counts more bytes than its root queue does.
+Offloading in software still passes our queue, where the packets that have no class are counted. Offloading in
+hardware passes no queue, so the device then counts more bytes than its root queue does. If the device does not count
+them either, the next relay does: see `arrival/evidence.py`.
 """
 
 import math
@@ -13,12 +14,20 @@ from airfare.radio.linux.datapath import htb
 from airfare.radio.linux.netlink import Netlink, attributes
 
 LEAST_KBPS = 200  # Programs with raw sockets, such as a DHCP server, go round the rules too.
+LEAST_FORWARDED_KBPS = 8  # A packet that is forwarded has no such excuse.
 READINGS = 2  # in a row, since some drivers count in bursts, and a relay that was paused has let its lease run out
 FRAMING = 2  # A tunnel counts its own headers, which can nearly double a small packet.
 HOLD_S = 600  # The evidence may end only because the streams have stalled, so a verdict stands for this long.
 
 _GET_LINK, _STATISTICS = 18, 23
 _LINK, _SENT = struct.Struct("=4xi8x"), struct.Struct("=24xQ")  # See `rtnl_link_stats64` in linux/if_link.h.
+
+
+class Missed(NamedTuple):
+    """Running totals of the bytes that have come to tc with no class."""
+
+    all: int = 0
+    forwarded: int = 0
 
 
 class Reading(NamedTuple):
@@ -28,6 +37,7 @@ class Reading(NamedTuple):
     unclassed: int
     queued: int
     sent: int
+    forwarded: int = 0  # a part of the unclassed
 
 
 class Bypass:
@@ -43,7 +53,8 @@ class Bypass:
             return
         unqueued = new.sent - old.sent - FRAMING * (new.queued - old.queued)
         kbps = max(new.unclassed - old.unclassed, unqueued) / 125 / (new.at - old.at)
-        self._in_a_row = self._in_a_row + 1 if kbps > LEAST_KBPS else 0
+        forwarded_kbps = (new.forwarded - old.forwarded) / 125 / (new.at - old.at)
+        self._in_a_row = self._in_a_row + 1 if kbps > LEAST_KBPS or forwarded_kbps > LEAST_FORWARDED_KBPS else 0
         if self._in_a_row >= READINGS:
             self.until = new.at + HOLD_S
 

@@ -34,10 +34,10 @@ from airfare.radio.linux.netlink import CREATE, EXCLUSIVE, Request, attribute, t
 log = logging.getLogger(__name__)
 
 LEASE = "lease"
+FIRST_INDEX = 1 << 30  # of our devices, far beyond those that the kernel gives out
 
 _NEW_LINK, _DELETE_LINK, _GET_LINK = 16, 17, 18
 _LINK = struct.Struct("=4xiII")  # its index, its flags, and which of them to change
-_FIRST_INDEX = 1 << 30  # far beyond those that the kernel gives out
 _UP = 1
 _ENTRANCE_MAJOR = 0xAFE
 _ARRIVED_BY, _NEXT_FILTER = 36, -1  # a field of `struct __sk_buff`, and a verdict
@@ -50,6 +50,10 @@ class Detour:
         self._interface, self._channel = interface, channel
         self._table = Table(f"netdev {self.device}")
         self._needs_entrance = True  # Without eBPF no gate can run, and packets go straight to our device.
+
+    @property
+    def has_entrance(self) -> bool:
+        return self._needs_entrance
 
     async def lay(self) -> None:
         await add_ifb(self._channel, self.device)
@@ -150,7 +154,7 @@ def lease_of(interfaces: Iterable[str]) -> NamedSet:
 
 def index_of(device: str) -> int:
     """It follows from the name, so that a rule from before a reboot cannot lead to some other device."""
-    return _FIRST_INDEX + zlib.crc32(device.encode()) % _FIRST_INDEX
+    return FIRST_INDEX + zlib.crc32(device.encode()) % FIRST_INDEX
 
 
 async def is_up(channel: Channel, device: str) -> bool:

@@ -147,6 +147,12 @@ class Requests:
     def get_steering(self) -> Request:
         return Request(_GET_FILTER, 0, self._about_filter(_OUTWARD, _FIRST_FILTER))
 
+    def delete_steering(self) -> Request:
+        return Request(_DELETE_FILTER, 0, self._about_filter(_OUTWARD, _FIRST_FILTER) + text(_KIND, "bpf"))
+
+    def delete_hooks(self) -> Request:
+        return Request(_DELETE_QDISC, 0, self._about(0xFFFF_0000, _HOOKS) + text(_KIND, "clsact"))
+
     def delete_root(self) -> Request:
         """The kernel refuses it if the root queue is someone else's."""
         return Request(_DELETE_QDISC, 0, self._about(self._ours, _ROOT))

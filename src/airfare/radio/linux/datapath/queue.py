@@ -8,13 +8,14 @@ import socket
 import time
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from functools import partial
+from typing import Protocol
 
 from msgspec import Struct
 
 from airfare.radio.frames import NETWORK_CONTROL
 from airfare.radio.linux import bpf, nl80211
 from airfare.radio.linux.datapath import htb
-from airfare.radio.linux.datapath.bypass import Bypass, Reading, queued_and_sent
+from airfare.radio.linux.datapath.bypass import HOLD_S, Bypass, Missed, Reading, queued_and_sent
 from airfare.radio.linux.datapath.channel import Channel
 from airfare.radio.linux.datapath.detour import Detour, is_up
 from airfare.radio.linux.datapath.htb import Counts, FairQueue, HtbClass, Qdisc, Requests
@@ -38,6 +39,20 @@ class Landmarks(Struct, frozen=True):
     arp: int
     open: int  # the one class outside the root
     sorting: tuple[bpf.Step, ...]  # chooses the class of a packet whose priority names none
+
+
+class Safeguard(Protocol):
+    """Classes the packets that have missed the rules. It comes and goes with the queue."""
+
+    is_attached: bool
+
+    def missed(self) -> Missed: ...
+
+    async def attach(self, detour: Detour | None) -> None: ...
+
+    async def is_disturbed(self) -> bool: ...
+
+    async def detach(self) -> None: ...
 
 
 def qdiscs(netlink: Netlink, device: str) -> list[Qdisc]:
@@ -71,11 +86,18 @@ def foreign(found: Iterable[Qdisc]) -> Qdisc | None:
 class Queue:
     """Our HTB is the interface's root queue, or else that of its `Detour`. If it vanishes, it is built again."""
 
-    def __init__(self, interface: str, tree: Tracked[int, HtbClass], landmarks: Landmarks, channel: Channel) -> None:
+    def __init__(
+        self,
+        interface: str,
+        tree: Tracked[int, HtbClass],
+        landmarks: Landmarks,
+        channel: Channel,
+        safeguard: Safeguard | None = None,
+    ) -> None:
         """All interfaces can share one routing channel, since they need the same lock of the kernel's."""
         self.interface = interface
         self._tree, self._landmarks = tree, landmarks
-        self._channel = channel
+        self._channel, self._safeguard = channel, safeguard
         self._detour = Detour(interface, self._channel)
         self._held: HeldTree | None = None
         self._counts: dict[int, Counts] = {}
@@ -86,7 +108,8 @@ class Queue:
         self._complaint = ""
         self._control_bytes = 0  # as of the last check
         self._is_blind = False  # Packets leave, but none is put in the class that the rules should give it.
-        self._bypass = Bypass()
+        self._quick_bypass, self._slow_bypass = Bypass(), Bypass()  # Some drivers count only every few seconds.
+        self._bypassed_until = -math.inf
         self._index: int | None = None  # of the interface, when it was last looked at
         self._is_detoured = self._doubts_detour = False
         self._needs_building = True
@@ -102,7 +125,15 @@ class Queue:
 
     @property
     def is_bypassed(self) -> bool:
-        return time.monotonic() < self._bypass.until
+        return time.monotonic() < self._bypassed_until
+
+    @property
+    def is_blind(self) -> bool:
+        return self._is_blind
+
+    @property
+    def outlasts_a_flush(self) -> bool:
+        return bool(self._safeguard and self._safeguard.is_attached)
 
     @property
     def is_detoured(self) -> bool:
@@ -171,9 +202,22 @@ class Queue:
                 self._note_removal(held)
                 return
             await self._check_classes(held)
-            if rules_held_since < math.inf:
-                await self._check_bypass(counts[self._landmarks.open].bytes, rules_held_since)
+            if self._safeguard and await self._safeguard.is_disturbed():
+                self._note_removal(held)
+            elif rules_held_since < math.inf:
+                await self._check_bypass(self._slow_bypass, rules_held_since)
                 await self._check_sight(counts)
+
+    async def look_for_bypass(self, rules_held_since: float) -> None:
+        """It is called about once a second while there are streams."""
+        with contextlib.suppress(OSError):
+            await self._check_bypass(self._quick_bypass, rules_held_since)
+
+    def note_bypass(self, until: float | None = None) -> None:
+        if not self.is_bypassed:
+            advice = "turn flow offloading off, and restart the relay"
+            log.error("grants are not enforced on %s, since packets go round the rules: %s", self.interface, advice)
+        self._bypassed_until = max(self._bypassed_until, until or time.monotonic() + HOLD_S)
 
     def note_news_of_devices(self) -> bool:
         """Returns whether the interface has been made anew, in which case the next `apply` builds the queue."""
@@ -190,6 +234,8 @@ class Queue:
         await self._detour.renew_lease()
 
     async def remove(self) -> None:
+        if self._safeguard:
+            await self._safeguard.detach()
         await self._detour.remove()
         with contextlib.suppress(OSError):
             await self._send([Requests(socket.if_nametoindex(self.interface)).delete_root()])
@@ -217,13 +263,18 @@ class Queue:
             held.doubt(number)
         self._overdue.update(numbers)
 
-    async def _check_bypass(self, unclassed: int, rules_held_since: float) -> None:
+    async def _check_bypass(self, bypass: Bypass, rules_held_since: float) -> None:
+        """With no safeguard, a packet that has no class goes in the open one."""
+        if self._safeguard and self._safeguard.is_attached:
+            missed = self._safeguard.missed()
+        elif counts := await self._read([self._landmarks.open]):
+            missed = Missed(counts[self._landmarks.open].bytes)
+        else:
+            return
         totals = await self._channel.read(partial(queued_and_sent, self.interface))
-        was_bypassed = self.is_bypassed
-        self._bypass.note(Reading(time.monotonic(), unclassed, *totals), rules_held_since)
-        if self.is_bypassed and not was_bypassed:
-            advice = "turn flow offloading off, and restart the relay"
-            log.error("grants are not enforced on %s, since packets go round the rules: %s", self.interface, advice)
+        bypass.note(Reading(now := time.monotonic(), missed.all, *totals, missed.forwarded), rules_held_since)
+        if bypass.until > now:
+            self.note_bypass(bypass.until)
 
     async def _check_sight(self, before: dict[int, Counts]) -> None:
         """Beacons usually show it, and else a probe does. An interface that sends nothing has nothing to shape."""
@@ -250,6 +301,7 @@ class Queue:
             if not await is_up(self._channel, device):
                 return False
             await self._detour.divert()
+        await self._attach_safeguard(is_detoured=device != self.interface)
         self._held, self._overdue = held, left_over
         self.left_over = {number: parents[number] for number in left_over}
         self._is_detoured, self._needs_building = device != self.interface, False
@@ -267,8 +319,13 @@ class Queue:
         await self._fill(held := await self._hold(requests))
         if other:
             await self._detour.divert()
+        await self._attach_safeguard(is_detoured=bool(other))
         log.info("enforcing grants on %s%s", self.interface, f", ahead of its own {other.kind} queue" if other else "")
         self._held, self._complaint, self._is_detoured, self._needs_building = held, "", bool(other), False
+
+    async def _attach_safeguard(self, *, is_detoured: bool) -> None:
+        if self._safeguard:
+            await self._safeguard.attach(self._detour if is_detoured else None)
 
     async def _hold(self, requests: Requests) -> HeldTree:
         """It tries fq_codel only once, since the kernel looks for a missing module at every try."""

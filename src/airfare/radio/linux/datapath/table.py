@@ -77,6 +77,7 @@ class Table:
         self.complaint = ""  # why the table could not be loaded
         self.held_since = math.inf  # It is infinite while the rules are not known to be in force.
         self.missing_since = math.inf  # likewise, while they are not known to be missing
+        self.mended_at = -math.inf  # when rules that were missing last came back
         self._name, self._requests = name, TableRequests(name)
         self._channel = channel or Channel(NETFILTER)
         self._loaded: Ruleset | None = None
@@ -118,6 +119,8 @@ class Table:
                 log.error("grants are not enforced without the table %s: %s", self._name, error)
             self._loaded, self.complaint = None, str(error)
         else:
+            if self.missing_since < math.inf:
+                self.mended_at = time.monotonic()
             self.held_since, self.missing_since = time.monotonic(), math.inf
 
     async def would_load(self, wanted: Ruleset) -> bool:

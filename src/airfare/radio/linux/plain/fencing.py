@@ -25,6 +25,7 @@ from airfare.radio.linux.datapath.queue import Queue, index_of_interface
 from airfare.radio.linux.datapath.ruleset import Chain, NamedSet, Ruleset, first_bytes
 from airfare.radio.linux.datapath.table import Table
 from airfare.radio.linux.kernel import Address, primary_name
+from airfare.radio.linux.memory import Memory, Recall
 from airfare.radio.linux.plain.link import FenceOrder, SentBytes
 from airfare.radio.linux.shaping.carried import Carried
 from airfare.radio.linux.shaping.classes import ROOT, Classes, Shaper
@@ -44,10 +45,11 @@ BUSY_S, MAX_BUSY = 2, 1024  # for which it is then listed, and how many can be
 
 
 class _Fence:
-    def __init__(self, link: str, channel: Channel) -> None:
+    def __init__(self, link: str, channel: Channel, memory: Memory) -> None:
         self.device = f"{DEVICE_PREFIX}{_number(link):08x}"
         self.classes = Classes()
-        self.queue = Queue(self.device, self.classes.tree, LANDMARKS, channel)
+        recall = Recall(memory, self.device, channel, is_fence=True)
+        self.queue = Queue(self.device, self.classes.tree, LANDMARKS, channel, recall)
         self._link = link
         self._shapers: dict[int, Shaper] = {}  # of the streams from here that may take the link
 
@@ -65,12 +67,14 @@ class _Fence:
 
 
 class Fencing:
-    def __init__(self, queues: Mapping[str, Queue], channel: Channel, on_change: Callable[[], None]) -> None:
+    def __init__(
+        self, queues: Mapping[str, Queue], channel: Channel, memory: Memory, on_change: Callable[[], None]
+    ) -> None:
         """Takes the mesh interfaces' own queues. `on_change` asks for a call of `write`."""
         self.metered = list(queues.values())
         """The queues that count each packet once. Linux diverts one only once, so a fenced one skips a `Detour`."""
         self._queues, self._channel, self._on_change = queues, channel, on_change
-        self._table = Table(TABLE)
+        self._table, self._memory = Table(TABLE), memory
         self._orders: Mapping[str, FenceOrder] = {}
         self._fences: dict[str, _Fence] = {}
         self._carried: tuple[Mapping[str, Carried], Collection[Crossing], Mapping[StreamKey, int]] = {}, (), {}
@@ -136,6 +140,7 @@ class Fencing:
             elif self._table.is_loaded or self._has_old_table:
                 self._has_old_table = False
                 await self._table.remove()
+            self._memory.fence({} if self._table.failing else _prefixes(orders, devices))
         for fence in gone:
             await remove_device(self._channel, fence.device)
 
@@ -175,7 +180,7 @@ class Fencing:
     async def _add_fence(self, name: str) -> bool:
         if name in self._fences or self._has_failed or len(self._fences) >= MAX_FENCES:
             return False
-        fence = _Fence(name, self._channel)
+        fence = _Fence(name, self._channel, self._memory)
         try:
             await add_ifb(self._channel, fence.device)
         except OSError as error:
@@ -220,6 +225,11 @@ def _fencing_rules(
         if index := index_of_interface(interface):  # An interface that is made anew needs a new chain.
             chains[f"leaving{index}"] = Chain(leaving, f'egress device "{primary_name(interface)}" priority -1')
     return Ruleset(chains, sets)
+
+
+def _prefixes(orders: Mapping[str, FenceOrder], fenced: Collection[str]) -> dict[str, bool]:
+    stated = {prefix: name in fenced for name, each in orders.items() for prefix in each.prefixes}
+    return stated | {address: name in fenced for name, each in orders.items() for address in each.addresses}
 
 
 def _verdicts(version: int, keys: Mapping[str, Iterable[str]]) -> dict[str, str]:

@@ -7,8 +7,8 @@ has a mark keeps both of its values, and has our default class unless it belongs
 A packet has no room for three values. So a stream's packet loses a class if the firewall gives it both a mark and a
 class, classes it after our rules, or names a queue whose handle is too long. Its address is then noted as *clashing*.
 
-An IP packet with neither has not passed our rules, so they have been flushed. Nothing could then free it from a dead
-relay's last pace, and it goes in the class that has no limit.
+An IP packet with neither has not passed our rules, and `recall` has given it no class. Nothing could then free it
+from a dead relay's last pace, and it goes in the class that has no limit.
 """
 
 from functools import lru_cache

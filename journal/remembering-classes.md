@@ -1,0 +1,55 @@
+# Remembering classes
+
+## The problem
+
+nftables chooses each packet's class, so two wrong answers were left by [the last design](no-stream-where-it-cannot-be-shaped.md).
+
+- **W29.** For 0.2 s after a flush, every packet went in the class that has no limit, with whatever mark its sender had given it.
+- **W38.** Offloading with no flowtable was noticed after up to 15 s, and never if the interface's counters missed it too.
+
+Both are packets that have missed the rules.
+
+## The options
+
+| option | verdict |
+| --- | --- |
+| A second classifier of streams in tc | Not built. It would see packets after NAT and without their senders' MAC addresses, and would have to copy every rule. |
+| Pace what has no class, by its mark | Not built. The rules are what clear forged marks, so a flood could pass for base layers. |
+| Load the rules again more quickly | Not built. It only narrows the gap. |
+| Stall every stream at each flush | Kept for relays that have nothing better. It costs about a second at each reload of the firewall. |
+| **Have tc remember what nftables decided** | Chosen. |
+
+`shaping/recall.py` notes the class and the mark of each flow that passes, separately for each of its layers. A packet with no class gets those of its flow. A flow that is new loses its mark and waits in a lane.
+The program knows nothing of streams, so no rule exists twice. It holds a lease of 4 s, as the rules do, since a relay that is reloading looks at first like one that has died. The test that wanted packets freed at once now waits for that lease.
+
+| set-up | what holds the packets |
+| --- | --- |
+| Our queue is the interface's own. | The program, by tcx. That needs no `clsact`, and ends with its process. |
+| CAKE or SQM has the interface. | The program also sends packets to the detour's entrance, as the flushed rule did. |
+| A plain link has a fence. | Streams keep their classes on the interface. Large packets with no grant are dropped, since an IFB device hands a packet back to where a tc action took it from, and eBPF's redirection does not record that. |
+| Linux is older than 6.6. | The same program, as a filter on a `clsact`. The tests imitate that by refusing tcx. No such kernel was tried. |
+| There is no eBPF, or SQM is on an old kernel. | Nothing, so the streams stall until 0.5 s after the rules are back. |
+
+The tables come back one by one, and the program stands aside once the classifier's is there. That one is therefore checked last, and takes the longest to load. Nothing enforces that order.
+
+## Offloading
+
+The program counts the packets that it finds with no class, and tells forwarded ones from a local raw socket's. So 8 kbps of them are now enough, where 200 were needed. Until the verdict, they are held to their flows' classes.
+The counters are read every 0.9 s while streams leave the relay. The reading every 5 s stays, for drivers that count rarely.
+
+Hardware that hides packets from its own router cannot hide them from the next. A relay that passes on over four times what was reported counts the stream by its neighbour's MAC address, and sends that number back in an ordinary report. The neighbour compares it with its own count, and allows for 2,000 packets in queues.
+Letting the next relay judge alone was rejected, since a report that is lost looks like one that was never sent.
+
+| offloading | stalled after, s | before |
+| --- | --- | --- |
+| in software | 2.5 | 5 to 15 |
+| in hardware | 2.6 | 5 to 15 |
+| 35 kbps that are forwarded past the rules | 1.9 | never |
+| unseen by any counter of the home | 3.7 | never |
+
+Each is one run of `tests/radio/linux/test_unshaped.py -rP`. They imitate offloading with raw sockets, a tc filter, and a bridge that forges the home's frames. No real offloading device has been tried.
+
+## What no design avoids
+
+- **The first seconds.** One reading with no class is also what a flush gives before its news has been read, and one with too many bytes is what a driver gives that counts in bursts. After a busy spell, packets that the next relay counts may have waited in a radio.
+- **Hardware offloading that nothing shows.** In one history the sender is idle, and the device counts framing or retries that its queue does not. In the other the stream is offloaded. The counters agree if the device counts under twice the queue's bytes, or none of the offloaded ones. A relay next door decides between them, unless it sees nothing either. Across a gap or a radio that rewrites MAC addresses, the same packets could have come from another router. An idle stream must stay `active`, and a refusal would have to cover every relay.

@@ -1,0 +1,31 @@
+"""When the next relay gets packets of a stream that this one has never seen. Nothing here does any I/O.
+
+Offloading in hardware can hide packets from every counter of the router that forwards them, but not from the next.
+So a relay that gets far more of a stream's packets from a neighbour than that has reported sends it their number.
+"""
+
+from dataclasses import dataclass
+
+FACTOR = 4  # Two routers may count an offloaded packet's segments differently.
+LEAST_PACKETS = 40
+MOST_QUEUED = 2000  # packets that may still be on their way, however long ago they left
+
+
+def is_surplus(received: int, reported: int) -> bool:
+    return received > FACTOR * reported
+
+
+@dataclass(slots=True)
+class Surplus:
+    _credit: int = 0  # for the packets that have left, and that the next relay may yet count
+    _is_counting: bool = False
+
+    def note(self, left: int | None, received: int) -> bool:
+        """Takes None if what has left is not known. Returns whether packets go round the rules."""
+        if left is None:
+            self._credit = MOST_QUEUED * self._is_counting
+            return False
+        self._credit, self._is_counting = min(self._credit + FACTOR * left - received, MOST_QUEUED), True
+        if is_bypassed := self._credit <= -LEAST_PACKETS:
+            self._credit = 0
+        return is_bypassed
