@@ -4,11 +4,14 @@ import asyncio
 import contextlib
 import time
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from airfare.client import Sender
+from airfare.model.status import RadioStatus
 from airfare.model.stream import DeadEnd, Match, Result, State, Stream
+from airfare.radio.linux.plain.checks import check_plain_links
 from tests.radio.linux.plain.chains import chain, download, household, start_relays, stays
 from tests.radio.linux.roofs import LADDER, PATIENCE_S, PORT, start, stream, udp_socket, wall
 from tests.radio.linux.traffic import until
@@ -165,6 +168,8 @@ def test_a_start_is_refused_if_its_first_or_last_relay_has_no_right_to_count(roo
             await asyncio.sleep(0.2)
         assert (reply.result, reply.cause.relay) == (Result.REFUSED, observer)
         assert "CAP_NET_ADMIN" in (roofs[observer].folder / "relay.log").read_text()
+        status = msgspec.convert(roofs.status(observer)["radio"], RadioStatus)
+        assert any("CAP_NET_ADMIN" in str(each) for each in check_plain_links(status, 0))
 
     row = Row(roofs, relays, observer)
     roofs.play("a", story)

@@ -1,4 +1,4 @@
-"""What `airfare doctor` says of a running relay's gaps and tails."""
+"""What `airfare doctor` says of a running relay's gaps and tails, and of its means to see where packets go."""
 
 from collections.abc import Iterator
 
@@ -8,6 +8,9 @@ from airfare.radio.linux.findings import Finding, Level
 
 
 def check_plain_links(status: RadioStatus, port: int) -> Iterator[Finding]:
+    if not status.may_count:
+        fact = "it cannot count packets, so it refuses the streams that begin or end here"
+        yield Finding(Level.FAIL, "relay", fact, "Install `nft`, give the relay CAP_NET_ADMIN, and restart it.")
     if not status.may_ping:
         fact = "it may not send pings, so no stream can cross a router that runs no relay"
         mend = 'Run `sysctl -w net.ipv4.ping_group_range="0 2147483647"`, as the package does, and restart airfare.'
