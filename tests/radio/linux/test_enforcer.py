@@ -844,7 +844,8 @@ def test_one_grant_among_a_thousand_changes_one_class_and_one_element(bench, mon
         grant(enforcer, 1000, port=PORT + 7)
         await applied(enforcer)
         assert [each.kind for each in sent if each.kind in faults.TRAFFIC_CONTROL] == [faults.NEW_CLASS]
-        assert [len(each.body) < 200 for each in sent if b"airfare\0" in each.body] == [True, True]
+        changes = [each for each in sent if each.kind != 0x0A0D]  # A check may be reading elements meanwhile.
+        assert [len(each.body) < 200 for each in changes if b"airfare\0" in each.body] == [True, True]
 
     bench.run(story)
 

@@ -43,10 +43,6 @@ _TYPES: dict[str, Callable[[str], bytes]] = {
     "mark": lambda word: int(word, 0).to_bytes(4, sys.byteorder),
     "classid": _class_id,
 }
-TYPEOF = {"ipv4_addr": "ip daddr", "ipv6_addr": "ip6 daddr", "inet_proto": "meta l4proto", "inet_service": "th dport"}
-"""An expression of each type. A TTL's type has no name, so a set that has one in its key is declared by `typeof`."""
-_TYPES |= {expression: _TYPES[name] for name, expression in TYPEOF.items()}
-_TYPES |= dict.fromkeys(("ip ttl", "ip6 hoplimit"), lambda word: bytes([int(word)]))
 
 
 class Element(Struct, frozen=True, gc=False):
@@ -59,7 +55,7 @@ class Element(Struct, frozen=True, gc=False):
 
 
 class Encoder:
-    """For a set that is declared by `type` or `typeof`, such as "type ipv4_addr . inet_service : verdict;"."""
+    """For a set that is declared by `type`, such as "type ipv4_addr . inet_service : verdict;"."""
 
     def __init__(self, declaration: str) -> None:
         types, _, options = declaration.partition(" ")[2].partition(";")
