@@ -48,7 +48,14 @@ In 464 runs of six stories, with clones and other boxes, on quick, slow and loss
 
 At first every simulated power cut was a new boot, even one of 0.2 s. The wait then shifted the saved run 911305654, in which a backlog's last start had taken 20.3 s, to 21.3 s, which is late. So quick reboots are a hazard of their own, which chaos draws and the saved runs lack.
 
-**What is left.** A snapshot of a running machine's memory has its boot too, and still passes for a restart. A neighbour that takes a second box while its own link to the first is down never reads the first one's epoch again, so the first must start afresh when that link is back.
+### A neighbour that had lost its link
+
+The review found that this was not enough. While an idle link faded for 2 s, its neighbour took the second box, and never read the first one's epoch again. The first then had to start afresh, which stalled its streams on other links in 44 runs of 48.
+
+The first box now takes only that link for down, and appeals. Both ends forget each other's tables, as after a restart, but the box keeps its epoch. The neighbour accepts it again on a fresh poll, unless the second box carries streams too. Nothing from before the notice is read, or an old acknowledgement could confirm a new page of the ledger.
+At first a box with nothing to send could miss its notice for good, and starts through it were refused in 7 runs of 96. So the notice is repeated every 5 s for ten minutes. In 192 runs with repeated fades or one-way losses, no stream then stalled, and every later start was admitted.
+
+**What is left.** A snapshot of a running machine's memory has its boot too, and passes for a restart. The review accepted that as proved, since its datagrams are the same.
 
 ## A lost disk with no neighbour in reach
 

@@ -81,6 +81,19 @@ def test_a_stream_through_the_first_box_does_not_stall_when_the_second_is_switch
     assert states(second_box(beside, start(1, route), more_links=more_links).finish(), "s") == {State.ACTIVE}
 
 
+@pytest.mark.usefixtures("any_box")
+@pytest.mark.parametrize("more_links", [(), ("nx",)], ids=["alone", "with a neighbour of its own"])
+@pytest.mark.parametrize(("down", "up"), [(15, 30), (19.5, 22), (25, 27)])
+def test_a_neighbour_that_took_the_second_box_while_its_link_was_down_returns_with_no_stall(down, up, more_links):
+    links = link("ha", ((0, 10), (down, 0), (up, 10)), channel=2), "hb", "ac", link("na", cost=9), *more_links
+    events = Crash(0, "n"), Restart(20, "n", "empty"), start(1, "hb"), start(45, "cb", "through"), Stop(55, "s")
+    simulation = Simulation(mesh(links, *events, duration_s=60), make_relay=Box)
+    lines = simulation.finish()
+    assert states(lines, "s") == {State.ACTIVE, State.STOPPED}
+    assert states(lines, "through") == {State.ACTIVE}
+    assert simulation.relay("h").status().replicas == ("a", "b")
+
+
 def test_a_stream_through_a_box_with_a_new_disk_does_not_stall_when_a_second_is_switched_on():
     """Neither of the two is the box that the neighbours have saved as the usual one."""
     simulation = second_box("a", Crash(3, "h"), Restart(4, "h", "empty"), start(8, "cb"))

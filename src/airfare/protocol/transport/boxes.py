@@ -9,6 +9,9 @@ accepted if the box in use does not answer a poll. If that does answer, there ar
     carries none       it gets the name                              it gets the name only if it carries streams
 
 A deferred box stands by until it is needed, or the other carries no stream (`duplicates.py`).
+
+A box that has lost its name here may only have been out of reach. If it carries streams, it can *appeal*, and is then
+judged as a newcomer is. It keeps its epoch, so its streams on other links run on.
 """
 
 from collections.abc import Callable
@@ -17,7 +20,8 @@ from dataclasses import dataclass
 from msgspec import DecodeError, msgpack
 
 from airfare.protocol.clock import Alarm
-from airfare.protocol.transport.constants import NEW_BOX_S, RIVAL_WAIT_S
+from airfare.protocol.transport.constants import NEW_BOX_S, NOTICE_S, RIVAL_WAIT_S
+from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.message import Displaced, Pong, Reason
 from airfare.protocol.transport.peer import Peer
 
@@ -52,15 +56,20 @@ class Boxes:
         self._contested: set[str] = set()  # the names at which the box in use has been preferred to another
         self._rivals: dict[str, Rival] = {}
         self._deferred: dict[str, int] = {}  # the epochs
+        self._replaced: dict[str, int] = {}  # the epochs that may appeal
 
     def has_a_rival(self, peer: Peer) -> bool:
         return peer.name in self._rivals
+
+    def may_appeal(self, peer: Peer, epoch: int) -> bool:
+        return self._replaced.get(peer.name) == epoch
 
     def notice_for(self, peer: Peer, epoch: int) -> Displaced:
         """Returns what to tell an epoch that does not have the peer's name here."""
         in_use, is_deferred = self._in_use.get(peer.name, UNHEARD), self._deferred.get(peer.name) == epoch
         reason = Reason.STREAMS if peer.name in self._contested and not is_deferred else in_use.took_name_for
-        return Displaced(epoch, peer.stands_by or not peer.alive, reason, in_use.stake, is_deferred)
+        is_free = peer.stands_by or not peer.alive
+        return Displaced(epoch, is_free, reason, in_use.stake, is_deferred, self.may_appeal(peer, epoch))
 
     def must_wait(self, peer: Peer, epoch: int, proof: Pong, last_poll: int) -> bool:
         """Whether an epoch that has proved itself must wait, because the box in use may still be there."""
@@ -93,21 +102,39 @@ class Boxes:
                 _poll_twice(peer)  # Its next answer is accepted.
             return
         peer.handshake.retire(self._rivals.pop(name).epoch)
+        if self.may_appeal(peer, rival.epoch):
+            del self._replaced[name]
         if is_familiar:
             self._deferred[name] = rival.epoch
         else:
             self._contested.add(name)
 
     def on_verified(self, peer: Peer, proof: Pong) -> None:
+        """The peer still has its former epoch."""
         name, box, before = peer.name, proof.box, self._in_use.get(peer.name)
         self._in_use[name] = proof
         self._rivals.pop(name, None)
+        if proof.took_name_for is Reason.STREAMS or proof.appeals:
+            self._replaced.pop(name, None)
+        elif peer.epoch and before and (before.box, before.boot) != (box, proof.boot):
+            self._replaced[name] = peer.epoch
+            self._remind_later(peer, peer.epoch, until=peer.clock.now + NEW_BOX_S)
         if box == self._usual.get(name):
             if before and before.box != box:
                 self._contested.add(name)
         else:
             self._contested.discard(name)
             Alarm(peer.clock, lambda: self._adopt(peer, box)).within(NEW_BOX_S if name in self._usual else 0)
+
+    def _remind_later(self, peer: Peer, epoch: int, until: float) -> None:
+        """A box that has missed its notice may have nothing to send us, and so would never find out."""
+
+        def remind() -> None:
+            if self.may_appeal(peer, epoch) and peer.clock.now < until:
+                peer.post([self.notice_for(peer, epoch)], Urgency.PROMPT)
+                self._remind_later(peer, epoch, until)
+
+        Alarm(peer.clock, remind).within(NOTICE_S)
 
     def _is_familiar(self, peer: Peer, box: int) -> bool:
         """Whether it is the usual box, or the one in use, or a clone of either."""

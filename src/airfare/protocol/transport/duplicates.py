@@ -2,7 +2,8 @@
 
 A neighbour takes one epoch for a name, as `boxes.py` chooses, and tells the other one so. A box that is told
 *stands by*: it answers polls, but its links count as down at both ends. So it has no streams that the neighbour would
-need to see. It starts afresh, to be chosen anew, in two cases:
+need to see. But one that carries streams, and may appeal, takes only that neighbour's link for down meanwhile.
+A box that stands by starts afresh, to be chosen anew, in two cases:
 
 - The other box has fallen silent, or stands by too. Or it carries no more streams, and was chosen only for those.
 - The other box cannot replace it. It then *takes its name back*, and gives its `Reason`. That stalls the other's
@@ -58,22 +59,36 @@ class Duplicates:
         peer.check_if_quiet()
         if any(poll.stands_by for poll in polls):
             self._heard_twice_at[peer] = self._clock.now
+        if polls and (notice.may_appeal or self.hears_twice(peer)):
             peer.challenge()
         peer.handshake.on_possible_restart()
         peer.post([notice], Urgency.PROMPT)
 
     def on_notice(self, peer: Peer, notice: Displaced) -> None:
+        is_new = peer not in self._notices
         self._notices[peer] = Notice(notice, self._clock.now + NOTICE_S)
         self._update()
-        self._gave_way_to = max(self._gave_way_to, notice.took_name_for)
+        if self.stands_by:
+            self._gave_way_to = max(self._gave_way_to, notice.took_name_for)
+        elif is_new:
+            self._poll_all()
+
+    def on_taken_back(self, peer: Peer) -> None:
+        self._notices.pop(peer, None)
+        self._update()
 
     def on_radio(self, hears_an_older_box: bool) -> None:
         """Two boxes that hear each other are rivals that cannot be neighbours, so the newer stands by in any case."""
         self._hears_an_older_box = hears_an_older_box
         self._update()
 
+    @property
+    def _appeals(self) -> bool:
+        may_appeal = not self.stands_by and all(notice.said.may_appeal for notice in self._notices.values())
+        return may_appeal and self._listener().stake().carries_some
+
     def _update(self) -> None:
-        stands_by = bool(self._notices) or self._hears_an_older_box
+        stands_by = self._hears_an_older_box or (bool(self._notices) and not self._appeals)
         if stands_by != self.stands_by:
             self.stands_by = stands_by
             self._poll_all()
@@ -90,7 +105,7 @@ class Duplicates:
 
     def _review(self) -> None:
         self._notices = {peer: each for peer, each in self._notices.items() if self._clock.now < each.until}
-        if self._notices and not self._hears_an_older_box:
+        if self._notices and self.stands_by and not self._hears_an_older_box:
             said = [notice.said for notice in self._notices.values()]
             is_free = all(each.is_free or (each.is_deferred and not each.stake.carries_some) for each in said)
             if (reason := self._reason_to_take_name(said)) > self._gave_way_to and not is_free:
@@ -99,7 +114,7 @@ class Duplicates:
         self._update()
         if self.must_start_afresh:
             self._alarm.within(MIN_RETRY_S)  # The relay does so when it next wakes.
-        elif self.stands_by:
+        elif self.stands_by or self._notices:
             self._poll_all()
 
     def _reason_to_take_name(self, said: list[Displaced]) -> Reason:
