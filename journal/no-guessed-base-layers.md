@@ -50,6 +50,8 @@ A file that no known series includes is measured, and so is the first file of ea
 Wrong guesses:
 
 - The last number of a name is not always the segment's. ffmpeg adds that number to the playlist's name with no separator, so `ep1.m3u8` lists `ep10.ts` and `ep2.m3u8` lists `ep20.ts`. The playlist's name is now kept out of the number.
+- A path does not name a title by itself. A review served two films that differed only in `?id=`, and the second was booked as the first. A series now has the parameters that its URLs share, less any that change between readings, and a playlist has those that it takes from its title's URL.
+- A channel's series had every number, so `ch1` owned `ch120.ts` of `ch12`. It now reaches one window's length beyond what was last listed.
 - `$Time$` can be negative: ffmpeg wrote `1-1024.m4s` for the first sound.
 - Many tests asked for files of random bytes that no manifest listed, and so had relied on the guess. Their manifest now lists those files.
 

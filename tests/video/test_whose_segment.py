@@ -5,11 +5,12 @@ import subprocess
 from contextlib import AsyncExitStack
 
 import pytest
+from aiohttp import web
 
 from airfare_video.manifests import dash, hls, series
 from airfare_video.packager import ffmpeg
 from airfare_video.sources.source import MEDIA_TYPES, SUBTITLES
-from tests.video.home import Home, fetch, in_a_loop, origin, until
+from tests.video.home import Home, fetch, in_a_loop, origin, server, until
 from tests.video.test_interventions import TERMS, after_a_restart
 from tests.video.test_true_bookings import server_of
 from tests.video.titles import MANIFEST, index_segment, init, segment
@@ -126,21 +127,70 @@ def test_every_file_that_ffmpeg_packages_is_of_a_series_of_its_manifest(tmp_path
     listed = read(f"/{name}", (tmp_path / name).read_bytes(), str)
     files = [f"/{each.name}" for each in tmp_path.iterdir() if each.suffix in MEDIA_TYPES]
     assert files
-    assert [file for file in [*files, "/film30.ts"] if not is_in(listed, file)] == ["/film30.ts"]
-
-
-def is_in(listed, ref):
-    return any(series.includes(listed.get(name), number) for name, number in series.readings(ref))
+    assert [file for file in [*files, "/film30.ts"] if not series.lists(listed, file)] == ["/film30.ts"]
 
 
 def test_a_channel_owns_its_later_segments_and_parts_and_a_film_only_those_that_it_lists():
     text = b'#EXTM3U\n#EXTINF:2,\nch17.ts?key=1\n#EXTINF:2,\nch18.ts\n#EXT-X-PART:DURATION=1,URI="/parts/9.4.ts"\n'
-    refs = "/ch17.ts", "/ch18.ts?key=2", "/ch110.ts", "/parts/9.5.ts", "/ch27.ts"
-    for end, owned in (b"", [True, True, True, True, False]), (hls.END, [True, True, False, False, False]):
-        assert [is_in(hls.read_series("/ch1.m3u8", text + end, str), ref) for ref in refs] == owned
+    refs = "/ch17.ts", "/ch18.ts?key=2", "/ch110.ts", "/parts/9.5.ts", "/ch27.ts", "/ch120.ts", "/ch17.ts?id=2"
+    for end, owned in (b"", refs[:4]), (hls.END, refs[:2]):
+        assert tuple(ref for ref in refs if series.lists(hls.read_series("/ch1.m3u8", text + end, str), ref)) == owned
+
+
+def test_a_signature_that_changes_at_each_reading_does_not_disown_the_segments_of_the_last():
+    def members(signature):
+        return series.Members.of([f"/{n}.ts?id=a&signature={signature}" for n in (1, 2)], (1, 2))
+
+    latest = members("new").as_read_at("/a.m3u8", members("old"))
+    assert [latest.include(f"/1.ts?id={title}&signature=old", 1) for title in "ab"] == [True, False]
+
+
+@pytest.mark.parametrize("was_opened", [False, True], ids=["never opened", "opened earlier"])
+@pytest.mark.parametrize("has_restarted", [False, True], ids=["while watching", "after a restart"])
+@pytest.mark.parametrize("light", ["?id=light", ""])
+@in_a_loop
+async def test_titles_that_differ_only_in_their_queries_are_told_apart(tmp_path, light, has_restarted, was_opened):
+    async def answer(request):
+        path = tmp_path / request.query.get("id", "light") / request.match_info["name"]
+        if path.suffix == ".mpd":
+            return web.Response(text=path.read_text().replace("$.m4s", f"$.m4s?{request.query_string}"))
+        return web.FileResponse(path)
+
+    write_film(tmp_path / "light", "v", 340_000), write_film(tmp_path / "heavy", "v", 1_540_000)
+    async with server(answer) as url, AsyncExitStack() as stack:
+        player = await stack.enter_async_context(origin(url, home := Home(), terms=TERMS))
+        if was_opened:
+            await fetch(player, "/v.mpd?id=heavy")
+        await fetch(player, f"/v.mpd{light}"), await fetch(player, f"/v-01.m4s{light}")
+        if has_restarted:
+            await stack.aclose()
+            player = await stack.enter_async_context(origin(url, home := after_a_restart(home), terms=TERMS))
+        await player.post(f"/v.mpd{light}")
+        await player.head("/v-02.m4s?id=heavy")
+        await until(lambda: [each["ladder"][0][0] for each in home.running()] == [2000])
+
+
+@pytest.mark.parametrize("has_restarted", [False, True], ids=["while watching", "after a restart"])
+@in_a_loop
+async def test_playlists_that_differ_only_in_their_queries_are_told_apart(has_restarted):
+    async def answer(request):
+        kbps = int(request.query["id"])
+        if request.path == "/master.m3u8":
+            return web.Response(text=f"#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH={kbps}000\nlow.m3u8?id={kbps}\n")
+        playlist = f"#EXTM3U\n#EXTINF:2,\n1.ts?id={kbps}\n".encode()
+        return web.Response(body=playlist if request.path == "/low.m3u8" else bytes(250 * kbps))
+
+    async with server(answer) as url, AsyncExitStack() as stack:
+        player = await stack.enter_async_context(origin(url, home := Home(), terms=TERMS))
+        await fetch(player, "/master.m3u8?id=400")
+        if has_restarted:
+            await stack.aclose()
+            player = await stack.enter_async_context(origin(url, home := after_a_restart(home), terms=TERMS))
+        await fetch(player, "/low.m3u8?id=1600"), await player.head("/1.ts?id=1600")
+        await until(lambda: [each["ladder"][0][0] for each in home.running()] == [2000])
 
 
 def test_a_title_owns_the_segments_of_its_later_periods():
     head, period = MANIFEST.format(type="static").removesuffix("</MPD>").split("<Period>")
     text = f"{head}<Period>{period}<Period><BaseURL>advert/</BaseURL>{period}</MPD>".encode()
-    assert is_in(dash.read_series("/film.mpd", text, str), "/advert/low-03.m4s")
+    assert series.lists(dash.read_series("/film.mpd", text, str), "/advert/low-03.m4s")

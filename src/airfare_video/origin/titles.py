@@ -46,7 +46,7 @@ UNKNOWN = "/"
 class Watched(NamedTuple):
     title_checksum: int
     ladder: Ladder
-    numbers: series.Numbers = series.ANY_NUMBER  # if it is remembered by a series
+    members: series.Members
 
 
 class Titles:
@@ -112,9 +112,9 @@ class Titles:
         player = ask.mark.player if ask.mark else ""
         title = title.main_picture if mark else title
         viewer = ask.household.viewer(ask.screen, player, title, partial(Bid.of_player, headroom=headroom))
-        for path in [*_playlists(title)[:MAX_SEARCHED], path_of(title.ref)] if title.renditions else ():
-            key = _key(ask, path, is_higher_variant=path in _higher_variants(title))
-            self._memory.put(key, Watched(title.checksum, viewer.bid.ladder))
+        for ref in [*_playlist_refs(title)[:MAX_SEARCHED], title.ref] if title.renditions else ():
+            key = _key(ask, path_of(ref), is_higher_variant=path_of(ref) in _higher_variants(title))
+            self._memory.put(key, Watched(title.checksum, viewer.bid.ladder, _naming(title, ref)))
         return viewer
 
     async def note_files(self, ask: Ask, viewer: Viewer, ref: str) -> None:
@@ -127,9 +127,12 @@ class Titles:
             self._note(ask, viewer, ref, await self.catalogue.series(ref, ask.credentials))
 
     def _note(self, ask: Ask, viewer: Viewer, ref: str, listed: series.Listed) -> None:
+        earlier = viewer.files.get(path_of(ref), {})
+        if ref != path_of(ref) or any(each.shared for each in listed.values()):  # Otherwise its viewers share one copy.
+            listed = {name: members.as_read_at(ref, earlier.get(name)) for name, members in listed.items()}
         viewer.note_files(path_of(ref), listed)
-        for name, numbers in listed.items() if len(listed) <= MAX_SAVED_SERIES else ():
-            self._memory.put(_key(ask, name), Watched(viewer.title.checksum, viewer.bid.ladder, numbers))
+        for name, members in listed.items() if len(listed) <= MAX_SAVED_SERIES else ():
+            self._memory.put(_key(ask, name), Watched(viewer.title.checksum, viewer.bid.ladder, members))
 
     async def viewer_of_file(self, ask: Ask) -> Viewer:
         """For a request for a segment, or for a playlist of segments. It need not say which title it belongs to.
@@ -167,7 +170,7 @@ class Titles:
         if not manifests and (watched := self._watched_with_segment(ask)):
             return self._resumed(ask, watched)
         unknown = ask.household.find(ask.screen, UNKNOWN)
-        name, _ = series.of_path(path_of(ask.ref))
+        name = series.of_path(path_of(ask.ref))[0] + ask.ref.removeprefix(path_of(ask.ref))
         is_measured = unknown is not None and name in unknown.files
         if not is_measured and (viewer := await self._search(ask, manifests)):
             return viewer
@@ -191,24 +194,25 @@ class Titles:
         return None
 
     async def _list_with_segment(self, ask: Ask, title: Title) -> tuple[str, series.Listed] | None:
-        readings = series.readings(ask.ref)
         for ref in _playlist_refs(title)[:MAX_SEARCHED] or [title.ref]:
             with suppress(VideoError):
-                if _lists(listed := await self.catalogue.series(ref, ask.credentials), readings):
+                if series.lists(listed := await self.catalogue.series(ref, ask.credentials), ask.ref):
                     return ref, listed
         return None
 
     def _watched_with_segment(self, ask: Ask) -> Watched | None:
         if ask.mark and (watched := self._memory.get(_key(ask, path_of(ask.mark.title)), Watched)):
-            return watched
+            return watched if watched.members.agree_with(ask.mark.title) else None
         for name, number in series.readings(ask.ref):
-            if (watched := self._memory.get(_key(ask, name), Watched)) and series.includes(watched.numbers, number):
+            watched = self._memory.get(_key(ask, name), Watched)
+            if watched and watched.members.include(ask.ref, number):
                 return watched
         return None
 
     def _resumed(self, ask: Ask, watched: Watched) -> Viewer:
-        """All the tracks of that title share one viewer."""
+        """All the tracks of that title share one viewer. Titles that differ only in their queries have one checksum."""
         known = [each for each in ask.household.viewers_at(ask.screen) if each.title.checksum == watched.title_checksum]
+        known = [each for each in known if each.title.stands_for or each.base_kbps == watched.ladder[0][0]]
         if known:
             return next((each for each in known if each in ask.household.watching), known[0])
         return self.viewer(ask, replace(_title_with(ask.ref, watched.ladder), stands_for=watched.title_checksum))
@@ -247,7 +251,9 @@ class Titles:
     async def _watched_before_pause(self, ask: Ask) -> Watched | None:
         """Only a live player resumes with a playlist. Whoever begins with a film's has opened that by itself."""
         watched = self._memory.get(_key(ask, path_of(ask.ref), is_higher_variant=ask.variant_of is not None), Watched)
-        if watched and not ask.variant_of and hls.END in await self.catalogue.read(Part(ask.ref), ask.credentials):
+        if not (watched and watched.members.agree_with(ask.ref)):
+            return None
+        if not ask.variant_of and hls.END in await self.catalogue.read(Part(ask.ref), ask.credentials):
             return None
         return watched
 
@@ -283,21 +289,12 @@ def _known_lister(ask: Ask) -> Viewer | None:
     if suffix_of(ask.ref) == ".m3u8":
         titles = {each.title.ref for each in viewers if _may_play(ask, each.title)}
     else:
-        readings = series.readings(ask.ref)
-        titles = {each.title.ref for each in viewers if any(_lists(listed, readings) for listed in each.files.values())}
+        titles = {each.title.ref for each in viewers if any(series.lists(its, ask.ref) for its in each.files.values())}
 
     def likeness(viewer: Viewer) -> tuple[int, bool]:
-        return len(_parameters(viewer.title.ref) & _parameters(ask.ref)), viewer in ask.household.watching
+        return series.likeness(viewer.title.ref, ask.ref), viewer in ask.household.watching
 
     return max((each for each in viewers if each.title.ref in titles), key=likeness, default=None)
-
-
-def _lists(listed: series.Listed, readings: list[tuple[str, int]]) -> bool:
-    return any(series.includes(listed.get(name), number) for name, number in readings)
-
-
-def _parameters(ref: str) -> set[str]:
-    return set(filter(None, ref.partition("?")[2].split("&")))
 
 
 def _unknown_title(ask: Ask) -> Title:
@@ -319,8 +316,9 @@ def _playlist_refs(title: Title) -> list[str]:
     return [each for each in playlists if isinstance(each, str)]
 
 
-def _playlists(title: Title) -> list[str]:
-    return [path_of(each) for each in _playlist_refs(title)]
+def _naming(title: Title, playlist: str) -> series.Members:
+    """The parameters that a playlist has from its title's URL, which may be all that tells it from another's."""
+    return series.Members.of([title.ref, playlist], series.ANY_NUMBER)
 
 
 def _higher_variants(title: Title) -> set[str]:
@@ -332,4 +330,5 @@ def _may_play(ask: Ask, title: Title) -> bool:
     """Whether the title has that playlist, and its player could fall back on the title's base layer."""
     path = path_of(ask.ref)
     is_by_itself = path in _higher_variants(title) and not (ask.variant_of or ask.mark or ask.is_from_village)
-    return path in _playlists(title) and not is_by_itself
+    refs = (each for each in _playlist_refs(title) if path_of(each) == path)
+    return any(_naming(title, each).agree_with(ask.ref) for each in refs) and not is_by_itself
