@@ -49,7 +49,7 @@ class Allocator:
         self._sharing = ThriftySharing(self._zone, policy, self._may_rise)
         self.pooling = self._sharing.pooling
         self._overloads = Overloads()
-        self._leeway = None if is_cable else Leeway()
+        self._leeway = None if is_cable else Leeway(clock.now)
         self._reports = Reports(channel)
         self.worker = Worker(clock)  # which makes the plans. No fact may change except in its actions
         self._alarm = Alarm(clock, lambda: self.worker.decide(self._plan))

@@ -22,7 +22,9 @@ class _Step:
 
 
 class Leeway:
-    def __init__(self) -> None:
+    def __init__(self, now: float) -> None:
+        self._opens_at = now + FENCES_MOVE_S  # An earlier steward may just have spent the budget.
+        self._is_open = False
         self._steps: list[_Step] = []
         self._taken: defaultdict[Group, float] | None = None  # the airtime of those. This is a cache
 
@@ -31,7 +33,9 @@ class Leeway:
         for step in self._steps:
             facts = step.path.facts
             if step.until == math.inf and not (step.path.target and facts.sending < step.layers <= facts.reserved):
-                step.until = now + FENCES_MOVE_S
+                last_guard_s = max((link.lag_s for link in facts.links), default=0)
+                step.until = now + last_guard_s + FENCES_MOVE_S
+        self._is_open = now >= self._opens_at
         self._steps, self._taken = [step for step in self._steps if now < step.until], None
 
     def take(self, path: Path, reserved: int) -> int:
@@ -40,7 +44,7 @@ class Leeway:
         if reserved <= path.facts.reserved or path.facts.terms.borrows:
             return at_once
         had, kbps = min(max(at_once, path.facts.sending), reserved), path.curve.kbps
-        for layers in range(reserved, had, -1):
+        for layers in range(reserved, had, -1) if self._is_open else ():
             if self._fits(path, kbps[layers] - kbps[had], STEP_SHARE if layers == 1 else UPPER_STEP_SHARE):
                 self._steps.append(step := _Step(path, layers, kbps[layers] - kbps[had]))
                 _add(self._airtime_taken(), step)
