@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 import signal
 import socket
 import time
@@ -41,6 +42,7 @@ def village(roofs, text, has_gate, numbers=(7, 8)):
     roofs.start()
     if has_gate:
         roofs["a"].start_gate()
+        wait(lambda: "sharing among" in (roofs["a"].folder / "gate.log").read_text(), "the gate to start")
     return [lambda end=end: download(roofs, roofs["a"].namespace, *end) for end in ends]
 
 
@@ -173,10 +175,7 @@ def test_a_gateway_holds_a_household_to_the_upload_ceiling_in_a_libreqos_file(ro
 
 
 def test_500_households_that_all_draw_at_once_are_each_held_to_their_ceiling(roofs):
-    """Each is sent twice its ceiling. The kernel cuts each send into nine packets, to spare the processor.
-
-    They have 3,000 classes. Deleting many more would hold the whole machine's network lock for seconds.
-    """
+    """Each is sent twice its ceiling. The kernel cuts each send into nine packets, to spare the processor."""
     roofs.wire("a", "b", "mbps = 5000")
     internet, _ = roofs.household("a", "198.51.100.0/24")
     roofs.route("ab", "10.65.0.0/16")
@@ -194,17 +193,25 @@ def test_500_households_that_all_draw_at_once_are_each_held_to_their_ceiling(roo
                 with contextlib.suppress(BlockingIOError):
                     out.sendto(bytes(9 * size), (address, 6000))
 
-    def sent_bytes():
-        classes = roofs["a"].namespace.run("tc -s class show dev afh_down").split("class htb afa:")
-        return [int(each.split(" Sent ")[1].split()[0]) for each in sorted(classes) if "ceil 104496bit" in each]
+    def arrived_bytes():
+        listing = roofs["b"].namespace.run("nft list set ip tally homes")
+        return time.monotonic(), dict(re.findall(r"(10\.65\.\S+) counter packets \d+ bytes (\d+)", listing))
 
-    wait(lambda: flood(1, 110) or len(sent_bytes()) == 500, "their classes")
-    flood(1, 1400)
-    began, before = time.monotonic(), sent_bytes()
-    flood(6, 1400)
-    after, seconds = sent_bytes(), time.monotonic() - began
-    kbps = sorted((new - old) / 125 / seconds for new, old in zip(after, before, strict=True))
-    print(seconds, kbps[0], kbps[-1])
+    def rates_kbps(seconds):
+        """Of frames. Listing so many classes would take the kernel's network lock, and skip some while it adds more."""
+        began, before = arrived_bytes()
+        flood(seconds, 1400)
+        ended, after = arrived_bytes()
+        return sorted((int(after[n]) - int(before[n])) * 1442 / 1428 / 125 / (ended - began) for n in addresses)
+
+    tally = f"set homes {{ type ipv4_addr; counter; elements = {{ {', '.join(addresses)} }}; }}"
+    counting = "chain c { type filter hook prerouting priority 0; ip daddr @homes; }"
+    roofs["b"].namespace.feed("nft -f -", ["table ip tally {", tally, counting, "}"])
+    began = time.monotonic()
+    wait(lambda: rates_kbps(2)[-1] < 140, "their classes")
+    print(f"all were held within {time.monotonic() - began:.0f} s")
+    kbps = rates_kbps(6)
+    print(kbps[0], kbps[-1])
     assert kbps[0] >= 85 and kbps[-1] <= 112
     assert asyncio.run(kbps_on_the_wire(roofs["b"], "to-a", 1)) <= 500 * 112
 

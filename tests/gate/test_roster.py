@@ -46,20 +46,19 @@ class Village:
 
 
 def test_forged_addresses_replace_only_idle_households_and_shut_no_newcomer_out(monkeypatch):
-    monkeypatch.setattr(roster_module, "MOST_KNOWN", 50)
+    monkeypatch.setattr(roster_module, "MOST_KNOWN", 150)
     (village := Village()).see("10.64.0.1")
     village.tree.busy.add(village.tree.households["10.64.0.1/32",])
     for block in range(1, 100):
         before = set(village.prefixes)
         village.see(*(f"10.64.{block}.{host}" for host in range(256)))
-        assert len(village.prefixes.keys() - before) == STRANGERS_AT_ONCE and len(village.tree.households) <= 50
+        assert len(village.prefixes.keys() - before) == STRANGERS_AT_ONCE and len(village.tree.households) <= 150
     village.see("10.64.0.2")
     assert all(village.prefixes[each] != STRANGER for each in ("10.64.0.1/32", "10.64.0.2/32", *FARM.prefixes))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kernel adds classes slowly, so the gate does too")
-def test_3000_households_that_all_draw_at_once_have_classes_within_two_seconds():
-    """A real kernel makes them wait far longer, and holds up every other test's network meanwhile."""
+def test_3000_households_that_all_draw_at_once_are_known_within_two_seconds():
+    """Their classes then follow as fast as the kernel adds them, which test_plans.py tries."""
     village, addresses = Village(), [f"10.64.{n >> 8}.{n & 255}" for n in range(3000)]
     for _ in range(round(2 / TICK_S)):
         village.see(*(each for each in addresses if f"{each}/32" not in village.prefixes))

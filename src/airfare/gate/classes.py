@@ -40,6 +40,8 @@ class Terms(NamedTuple):
     group: int
     ceiling_kbps: float
     weight: float
+    has_bulk_class: bool = True
+    has_calls_class: bool = True
     turn_share: float = FRESH_TURNS  # of its bulk traffic
     calls_kbps: float = VOICE_KBPS  # At less, a new call would run up a debt that HTB collects for up to a minute.
     queue_packets: int = 2 * LEAST_QUEUE_PACKETS
@@ -63,7 +65,7 @@ def terms_of(share: Share) -> Terms:
     """Those of an idle household depend on nothing that changes."""
     group = share.group
     ceiling_kbps = min(share.ceiling_kbps, share.held_to_kbps, share.quoted_kbps)
-    idle = Terms(share.number, group.number, ceiling_kbps, share.weight)
+    idle = Terms(share.number, group.number, ceiling_kbps, share.weight, share.has_bulk_class, share.has_calls_class)
     if not share.is_busy:
         return idle
     turn_share, calls_kbps = 1.0, idle.calls_kbps
@@ -89,7 +91,7 @@ def terms_of(share: Share) -> Terms:
     packets = stepped(max(share.use_kbps * 125 * QUEUE_S / FRAME_BYTES / LEAST_QUEUE_PACKETS, least), 2)
     queue_packets = min(round(2 * packets * LEAST_QUEUE_PACKETS), MOST_QUEUE_PACKETS)
     bulk_kbps = min(share.quoted_download_kbps if share.is_download else share.quoted_kbps, UNLIMITED_KBPS)
-    return Terms(*idle[:4], stepped(max(turn_share, 0.01), TURN_STEP), calls_kbps, queue_packets, bulk_kbps)
+    return Terms(*idle[:6], stepped(max(turn_share, 0.01), TURN_STEP), calls_kbps, queue_packets, bulk_kbps)
 
 
 def household_classes(terms: Terms) -> dict[int, HtbClass]:
@@ -98,11 +100,12 @@ def household_classes(terms: Terms) -> dict[int, HtbClass]:
     slow_packets = stepped(terms.bulk_kbps * 125 * LONGEST_QUEUE_S / FRAME_BYTES, 2)
     bulk_queue = FairQueue(FLOWS, MOST_QUEUE_PACKETS, Fifo(min(max(round(slow_packets), 4), terms.queue_packets)))
     calls_kbps = min(terms.calls_kbps, terms.ceiling_kbps)
-    return {
-        whole: _class(link_class(terms.group), LEAST_KBPS, min(terms.ceiling_kbps, UNLIMITED_KBPS)),
-        bulk: _class(whole, LEAST_KBPS, terms.bulk_kbps, terms.turn_share * turn_bytes, bulk_queue),
-        calls: _class(whole, calls_kbps, UNLIMITED_KBPS, turn_bytes, queue, CALL_BURST_S),
-    }
+    classes = {whole: _class(link_class(terms.group), LEAST_KBPS, min(terms.ceiling_kbps, UNLIMITED_KBPS))}
+    if terms.has_bulk_class:
+        classes[bulk] = _class(whole, LEAST_KBPS, terms.bulk_kbps, terms.turn_share * turn_bytes, bulk_queue)
+    if terms.has_calls_class:
+        classes[calls] = _class(whole, calls_kbps, UNLIMITED_KBPS, turn_bytes, queue, CALL_BURST_S)
+    return classes if len(classes) > 1 else {}
 
 
 @lru_cache(4096)

@@ -109,7 +109,6 @@ class Household:
     busy_at: float
     terms: list[Terms | None] = field(default_factory=lambda: [None, None])  # for which its classes were made
     station: "Station | None" = None
-    has_classes: bool = True  # Until it has, its packets pass straight through the queue.
     is_stray: bool = False  # It has been found behind its link, and the files put it elsewhere.
     booked_kbps: float = 0  # while it attends a meeting
 

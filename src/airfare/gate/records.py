@@ -8,7 +8,7 @@ from airfare.gate.delays import Witness
 from airfare.gate.learning import Question
 from airfare.gate.numbers import Direction
 from airfare.gate.prices import Curves
-from airfare.gate.shares import Group, Share
+from airfare.gate.shares import SATURATED, Group, Share
 from airfare.gate.tree import HEADERS, Household, Link, Tree
 from airfare.history.recorder import Recorder
 from airfare.history.sums import ANSWERS, CALLS_S, DOWNLOADS_S, LOSSES, TRIPS_S, VIEWERS_S, WAYS, Figure, Subject, Sums
@@ -16,7 +16,6 @@ from airfare.model.gate import FULL
 from airfare.model.history import OWN_RADIO, Kind
 
 SAMPLE_S = 2.0
-SATURATED = 0.9  # of a link's capacity, or of a household's plan
 HELD = 0.5  # of its share. A household that uses less is not held back by a full link
 ACTIVE_KBPS = 150  # above which a household counts as watching, or as calling
 OUTAGE_S = 60.0  # A witness that is silent for longer has been switched off, and its probes do not count as lost.
@@ -137,11 +136,6 @@ class Records:
         return self._recorder.sums(Subject(Kind.LINK, name), name)
 
 
-def is_full(group: Group) -> bool:
-    """A link with a price counts as full sooner, since its load leaves out what is sent beyond the shares."""
-    return group.load.kbps + group.all_streams_kbps >= (FULL if group.price else SATURATED) * _room_kbps(group)
-
-
 def _room_kbps(group: Group) -> float:
     """Its capacity, less the airtime that slow stations and other links on its channel take."""
     return group.part * group.capacity_kbps
@@ -171,7 +165,7 @@ def _bottlenecks(links: list[Link], direction: Direction) -> dict[Link, _Bottlen
     found: dict[Link, _Bottleneck | None] = {}
     for place, link in enumerate(links):
         group, nearer = link.groups[direction], found[link.parent] if link.parent else None
-        own = _Bottleneck(group.price, place, link.hop.name) if is_full(group) else None
+        own = _Bottleneck(group.price, place, link.hop.name) if group.is_full else None
         found[link] = max(filter(None, (own, nearer)), default=None)
     return found
 
@@ -229,7 +223,7 @@ def _add_link(sums: Sums, link: Link, direction: Direction, curves: Curves, mbit
     if capacity_mbit < math.inf:
         figures[way + _LIMITED_S] += seconds
         figures[way + _LIMIT_MBIT] += capacity_mbit
-    if is_full(group):
+    if group.is_full:
         figures[way + _CONGESTED_S] += seconds
         figures[way + _CONGESTED_MBIT] += group.part * capacity_mbit
         figures[way + _HOUSEHOLD_S] += group.busy * seconds

@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from airfare.gate.numbers import Direction
-from airfare.gate.records import ACTIVE_KBPS, is_full
+from airfare.gate.records import ACTIVE_KBPS
 from airfare.gate.tree import HEADERS, Household, Link, Tree
 from airfare.model.gate import FULL, GateLink, GateReport, LinkLoad, Need
 from airfare.model.room import STREAM_SHARES
@@ -80,7 +80,7 @@ def _link(link: Link) -> GateLink:
             meter.fades,
             _payload_kbps(meter.least_kbps),
             _payload_kbps(group.capacity.streams_kbps(time.monotonic())),
-            is_full(group),
+            group.full_steps > 0,
             group.far_kbps < group.capacity.kbps,
         )
         for group, meter in zip(link.groups, link.meters, strict=True)

@@ -20,8 +20,8 @@ from airfare.model.households import Households, ListedHousehold
 from airfare.radio.linux.kernel import Address
 
 ROUTED_AT_ONCE, NEW_AT_ONCE = 128, 100  # households whose routes are looked up in one step, and added in one tick
-STRANGERS_AT_ONCE = 10  # in one tick, since the kernel needs its network lock for a millisecond to add each
-MOST_READY = 300  # In a longer list, households wait for their traffic too, or the busy would wait behind the idle.
+STRANGERS_AT_ONCE = 100  # in one tick
+MOST_READY = 300  # In a longer list, households wait for their traffic too, since each costs a look at every step.
 MOST_KNOWN = 15_000  # The other numbers are for households that have gone, until their classes have drained.
 FORGET_S = 600.0  # after which an idle household that is not listed loses its classes
 

@@ -14,6 +14,7 @@ from dataclasses import dataclass, field
 from airfare.gate.appetite import GROWN, Appetite
 from airfare.gate.capacity import Capacity
 from airfare.gate.prices import Curves, Load
+from airfare.model.gate import FULL
 from airfare.model.households import WEIGHTS
 from airfare.model.quotes import PathPrice
 
@@ -32,6 +33,9 @@ UPWARD_CALLS = 2  # Upward, such a call is sure of as much as if only so many ho
 CALLS_PART = 0.8  # of what streams leave of a limit. Calls that would overdraw it are held to this
 LEAST_CALLS_KBPS = 16  # HTB charges a whole frame at this rate before it heeds a higher one.
 AMPLE = 1.2  # times an equal share is offered beside minimums, so that a household can show that it wants more
+SATURATED = 0.9  # of a link's capacity, or of a household's plan
+FULL_STEPS = 6  # for which a link is still called full, since a cut or a loss empties it for a moment
+EASED, EASING_STEPS = 0.85, 3
 SETTLED_STEPS = 4  # Calls keep their rates for so many steps after a cut, which may yet be undone.
 
 
@@ -48,6 +52,7 @@ class Group:
     far_kbps: float = math.inf  # its capacity, if a relay nearer to it has found a fade, and holds it to that
     price: float = 0
     part: float = 1  # of the capacity that its own bytes get. The rest goes to slow stations, and to links on its air
+    easing_steps: int = 0  # for which it sends less, so that what built up in the relay's queue after it can drain
     is_divided: bool = False  # It is too deep for a class above its children's, so each has a `portion` of its limit.
     portion: float = 1
     own_portion: float = 1  # for the households that are directly in it
@@ -67,6 +72,7 @@ class Group:
     all_streams_kbps: float = 0
     weights: float = 0  # of the busy households
     plain_weights: float = 0
+    full_steps: int = 0  # until it has not been full for a while
     busy: int = 0  # how many they are
     modest_weights: float = 0  # of those that are modest
     modest_kbps: float = 0  # that those use
@@ -79,7 +85,7 @@ class Group:
     @property
     def limit_kbps(self) -> float:
         """The most that may be sent just now."""
-        kbps = self.part * self.capacity.limit_kbps
+        kbps = self.part * self.capacity.limit_kbps * (EASED if self.easing_steps else 1)
         return min(kbps, self.portion * self.parent.limit_kbps) if self.parent and self.parent.is_divided else kbps
 
     @property
@@ -93,6 +99,12 @@ class Group:
         """HTB sends a class's own rate past its ancestors' ceilings, and then stops everybody to pay off their debt."""
         return max(self.limit_kbps - self.all_streams_kbps, LEAST_LEFT * self.limit_kbps)
 
+    @property
+    def is_full(self) -> bool:
+        """A link with a price counts as full sooner, since its load leaves out what is sent beyond the shares."""
+        room_kbps = self.part * self.capacity_kbps
+        return self.load.kbps + self.all_streams_kbps >= (FULL if self.price else SATURATED) * room_kbps
+
     def path(self) -> Iterator["Group"]:
         yield self
         if self.parent:
@@ -101,10 +113,12 @@ class Group:
     def reprice(self, curves: Curves, rounds: float) -> None:
         """Its parent must have been repriced first."""
         left_kbps = self.left_kbps
+        self.easing_steps = max(self.easing_steps - 1, 0)
         self._capacities.append(left_kbps)
         self.settled_kbps = max(self._capacities)
         self.capacity.households = max(self.weights, 1)
         self.path_price = self.price = curves.next_price(self.price, self.load, left_kbps, rounds)
+        self.full_steps = FULL_STEPS if self.is_full else max(self.full_steps - 1, 0)
         self.equal_kbps = self.settled_kbps / max(self.weights, 1)
         self.plain_kbps = self.settled_kbps / max(self.plain_weights, 1)
         # On the way up, a call has crossed the link before the gate could drop it, so dropping it would help nobody.
@@ -132,6 +146,8 @@ class Share:
     group: Group
     weight: float = 1
     ceiling_kbps: float = math.inf
+    has_bulk_class: bool = True  # Until it has a class, those packets pass straight through the queue.
+    has_calls_class: bool = True
     least_weight: float = 0  # for its minimum rate, even as a download
     added_weight: float = 0  # the part of its weight that only its plan's minimum gives it
     least_kbps: float = 0  # the part of its minimum that fits, and that it may want
@@ -141,6 +157,7 @@ class Share:
     latest_kbps: float = 0  # in the last step alone
     calls_kbps: float = 0  # that it offers
     latest_calls_kbps: float = 0
+    latest_bulk_kbps: float = 0  # likewise offered
     is_tunnelling: bool = False  # Its calls' class is filled by a transfer over UDP, as in a VPN.
     quoted: PathPrice = field(default_factory=PathPrice)  # by the relays on its path
     quoted_kbps: float = math.inf  # the ceiling that follows from that
@@ -224,6 +241,7 @@ class Share:
 
     def note_tunnel(self, bulk_kbps: float) -> None:
         """A household that sends only UDP, and a whole share of it, has a free class for the large packets."""
+        self.latest_bulk_kbps = bulk_kbps
         most_kbps = min(self.weight * self.quoted.equal_kbps, self.most_kbps)
         equal_kbps = min(self._equal_kbps, most_kbps)
         sure_kbps = min(max(equal_kbps, min(self.call_kbps, self.calls_level_kbps)), most_kbps)

@@ -8,7 +8,7 @@ import math
 from collections import deque
 from collections.abc import Iterator, Sequence
 from copy import deepcopy
-from heapq import heappop, heappush, nlargest
+from heapq import heappop, heappush
 from typing import NamedTuple, Protocol
 
 from airfare.gate.airtime import Promised, apportion, fitting_rates, weigh
@@ -23,16 +23,17 @@ from airfare.gate.nodes import Link as Link
 from airfare.gate.nodes import Meter, Node, Station
 from airfare.gate.numbers import HOUSEHOLDS, LINKS, Direction
 from airfare.gate.prices import Curves
-from airfare.gate.shares import Group, Share, add_up_calls, fit_calls, lengthen_modest_turns, reprice
+from airfare.gate.shares import EASING_STEPS, Group, Share, add_up_calls, fit_calls, lengthen_modest_turns, reprice
 from airfare.model.households import ListedHousehold
 from airfare.radio.linux.datapath.htb import HtbClass
 from airfare.radio.linux.datapath.tracked import Tracked
 from airfare.radio.linux.kernel import Address
 
 DRAIN_S = 3.0
-# The kernel takes longer to add a class the more it has, and holds its network lock meanwhile. So beyond the first few,
-# a household gets its classes only once it is busy.
-CLASSED_AT_ONCE, CLASSED_IN_A_STEP = 200, 100
+# The kernel takes longer to add a class the more it has, and holds its network lock meanwhile. So beyond the first few
+# households, classes are added a few at a time: first those that have traffic, and then the busy households' others.
+CLASSED_AT_ONCE, CLASSED_IN_A_WRITE, COMPLETED_IN_A_STEP = 200, 25, 10
+NOTICED_KBPS = 10
 
 
 class Counters(Protocol):
@@ -57,6 +58,13 @@ class Found(NamedTuple):
     until: float
 
 
+class _Unclassed(NamedTuple):
+    household: Household
+    share: Share
+    bulk: bool  # whether that class is wanted
+    calls: bool
+
+
 class _Draining(NamedTuple):
     until: float
     number: int
@@ -74,11 +82,13 @@ class Tree:
         self.witnessed: dict[Witness, Household] = {}
         self.stations: set[Station] = set()
         self.busy: set[Household] = set()
+        self.newly_classed: set[Share] = set()  # The kernel may not have their classes yet.
         self.classes = tuple(Tracked[int, HtbClass]() for _ in Direction)
         self._free_links, self._free_households = list(LINKS), list(HOUSEHOLDS)
         self._named: dict[str, list[Link]] = {}  # A link that is reached by two routes is in the tree twice.
         self._told: dict[str | Household, Figures] = {}
         self._draining: deque[_Draining] = deque()
+        self._unclassed: list[_Unclassed] = []  # The last is the most urgent.
         self._now = 0.0  # of the last step
 
     def place(self, listed: ListedHousehold, address: Address, way: Sequence[Hop]) -> Household | None:
@@ -153,13 +163,28 @@ class Tree:
             add_up_calls(groups, shares)
         for link in self.links:
             self._fit_calls(link)
-        unclassed = (each for each in self.busy if not each.has_classes)
-        for household in nlargest(CLASSED_IN_A_STEP, unclassed, key=lambda each: sum(s.use_kbps for s in each.shares)):
-            household.has_classes = True
+        self._await_classes(changed)
         for household in changed:
             self.write_household(household)
         for link in self.links:
             self._write_link(link)
+        self.add_classes()
+
+    def note_lapse(self) -> None:
+        """While the gate has failed open, households' packets queue at the relay."""
+        for link in self.tops.values():
+            link.groups[Direction.DOWN].easing_steps = EASING_STEPS
+            self._write_link(link)
+
+    def add_classes(self) -> bool:
+        """For a few of the shares that wait for theirs. Returns whether any still wait."""
+        for household, share, bulk, calls in [self._unclassed.pop() for _ in self._unclassed[:CLASSED_IN_A_WRITE]]:
+            if self.households.get(household.listed.prefixes) is household:
+                share.has_bulk_class |= bulk
+                share.has_calls_class |= calls
+                self.newly_classed.add(share)
+                self.write_household(household)
+        return bool(self._unclassed)
 
     def write(self, node: Node) -> None:
         """Call it after a change of its capacities."""
@@ -185,6 +210,20 @@ class Tree:
             kbit += cost * (elastic + new.calls - old.calls) / 125
             elastic_kbit += cost * elastic / 125 if its_direction is direction else 0
         return Totals(now, kbit, elastic_kbit)
+
+    def _await_classes(self, households: list[Household]) -> None:
+        needed, spare = [], []
+        for household, share in ((each, share) for each in households for share in each.shares):
+            if not (share.has_bulk_class and share.has_calls_class):
+                bulk = share.latest_bulk_kbps >= NOTICED_KBPS
+                calls = share.latest_calls_kbps >= NOTICED_KBPS
+                if bulk > share.has_bulk_class or calls > share.has_calls_class:
+                    needed.append(_Unclassed(household, share, bulk, calls))
+                elif household in self.busy:
+                    spare.append(_Unclassed(household, share, True, True))
+        needed.sort(key=lambda each: each.share.use_kbps)
+        spare.sort(key=lambda each: not each.share.is_tunnelling)
+        self._unclassed = spare[:COMPLETED_IN_A_STEP] + needed
 
     def _fit_calls(self, link: Link) -> bool:
         """Returns whether any rate has changed."""
@@ -238,7 +277,7 @@ class Tree:
             plan_kbps = HEADERS * (household.listed.ceiling(uploads=direction == Direction.UP) or math.inf)
             station_kbps = household.station.capacities[direction].limit_kbps if household.station else math.inf
             share.ceiling_kbps = min(plan_kbps, station_kbps)
-            if household.has_classes and (terms := terms_of(share)) != household.terms[direction]:
+            if (terms := terms_of(share)) != household.terms[direction]:
                 household.terms[direction] = terms
                 self.classes[direction].update(household_classes(terms))
 
@@ -252,7 +291,8 @@ class Tree:
         household = Household(listed, number, link, shares, Witness(address), words, -math.inf)
         self.households[listed.prefixes] = self.witnessed[household.witness] = household
         link.households.add(household)
-        household.has_classes = len(self.households) <= CLASSED_AT_ONCE
+        for share in shares:
+            share.has_bulk_class = share.has_calls_class = len(self.households) <= CLASSED_AT_ONCE
         return household
 
     def _move(self, household: Household, link: Link) -> None:
@@ -326,6 +366,7 @@ class Tree:
                 group.parent.is_divided = True
         namesakes.append(link := Link(hop, number, parent, groups, meters, None))
         self.links.append(link)
+        link.groups[Direction.DOWN].easing_steps = 0 if parent else EASING_STEPS
         return link
 
     def _prune(self, link: Link | None) -> None:
