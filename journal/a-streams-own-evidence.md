@@ -37,6 +37,7 @@
 
 - **Small answers that come several times a second are acknowledgements.** The other half of a call is like that too. A router's error about one of the stream's own packets now discredits them, until they have paused.
 - **Only packets of 200 bytes can be a stream's.** That left out voice. Small ones now count if they come closely, so a scan still counts for nothing.
+- **Only data is repeated.** A player that gives up after 4 s and connects again never leaves a segment unanswered for 5 s. Repeated SYN-ACKs now count too, and the viewer's SYNs are no answers.
 - **A repeat after 3.5 s is enough.** The home then raced the relay that had lost the packets, and in one run of two it named itself. It waits for 5 s, as it used to.
 
 ## Measured
@@ -50,11 +51,12 @@ With `tests/radio/linux/arrival/test_evidence.py -rP`, on three shared cores. Th
 | a viewer that answers only its stream, while the router goes on rejecting our questions | resumed after 3.0 to 4.1 s | never |
 | a stream with no port, dropped at its home, in a gap or at its last relay | stalled after about 1.7 s | never |
 
+A home's turn with 3,000 idle TCP streams took 68 and 75 ms of processor time before, 129 ms in the first version, and 80 ms once acknowledgements were counted only after a repeat.
 While any stream waits for tries, mute viewers' turns come every 7.5 s, and not every 5 s.
 
 ## What no design avoids
 
-A model that wrote none of the code accepted the first and the third of these.
+A model that wrote none of the code accepted all three.
 
 - **A viewer whose packets go on regardless.** In one history a firewall rejects all but the stream. In the other a router has lost only its route to the viewer, and drops the stream. The errors about our questions are the same, and so are the viewer's reports. Errors about the stream's own packets do not decide, since a router may send none, or spend its few on other streams. The second must be stalled, and it is too late to refuse. So both are `stalled`, and keep their rate.
 - **A call whose other half looks like acknowledgements,** if no error quotes its own packets. These are the same two histories. Here the signs nearly always mean that it arrives, so it stays `active`.

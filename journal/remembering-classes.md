@@ -30,7 +30,11 @@ The program knows nothing of streams, so no rule exists twice. It holds a lease 
 | Linux is older than 6.6. | The same program, as a filter on a `clsact`. The tests imitate that by refusing tcx. No such kernel was tried. |
 | There is no eBPF, or SQM is on an old kernel. | Nothing, so the streams stall until 0.5 s after the rules are back. |
 
-The tables come back one by one, and the program stands aside once the classifier's is there. That one is therefore checked last, and takes the longest to load. Nothing enforces that order.
+The tables come back one by one, and the program stands aside once the classifier's is there. That one therefore waits for the others, for up to 1 s.
+A firewall that was saved with our tables brings back old rules for the same 0.2 s. The program takes their classes for true ones, so a newer stream counts as having no grant meanwhile.
+
+Beside a flood with forged marks, three flushes cost a stream no base packet. With the lease withheld, the same test loses some in each of its three set-ups.
+Sending 30,000 datagrams through a veth pair cost 12.0 µs each without the program and 12.2 µs with it. Those are medians of eight alternating runs, whose ranges overlap.
 
 ## Offloading
 
@@ -38,6 +42,7 @@ The program counts the packets that it finds with no class, and tells forwarded 
 The counters are read every 0.9 s while streams leave the relay. The reading every 5 s stays, for drivers that count rarely.
 
 Hardware that hides packets from its own router cannot hide them from the next. A relay that passes on over four times what was reported counts the stream by its neighbour's MAC address, and sends that number back in an ordinary report. The neighbour compares it with its own count, and allows for 2,000 packets in queues.
+The first version compared it with a count from before source NAT. A port forward that gave other packets the stream's port would then have stopped every stream on the interface. That was found by reading.
 Letting the next relay judge alone was rejected, since a report that is lost looks like one that was never sent.
 
 | offloading | stalled after, s | before |

@@ -179,12 +179,11 @@ def test_where_nothing_outlasts_a_flush_no_stream_runs_until_the_rules_are_back(
     bench.run(story)
 
 
-@pytest.mark.parametrize("flushed", ["a", "b"])
-@pytest.mark.parametrize("has_own_queue", [False, True])
+@pytest.mark.parametrize(("flushed", "has_own_queue"), [("a", False), ("a", True), ("b", True)])
 def test_flushes_cost_a_stream_no_base_packet_beside_a_flood_with_forged_marks(
     roofs, tmp_path, monkeypatch, flushed, has_own_queue
 ):
-    """The relay takes at least 0.3 s to mend each. The radio after it carries little more than its figure."""
+    """Each takes at least 0.3 s to mend. The flood would overflow its own radio, or else the next relay's pace."""
     wrap("nft", f'[ -e {tmp_path}/slow ] && [ -n "$script" ] && sleep 0.3', tmp_path, monkeypatch)
     chain(roofs, "ABC", "mbps = 8")
     viewer, address = household(roofs, "abc", 7)

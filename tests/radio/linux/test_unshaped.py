@@ -9,14 +9,15 @@ from ipaddress import ip_address
 
 import pytest
 
-from airfare.model.stream import DeadEnd, Packets, Result, State
+from airfare.client import Sender
+from airfare.model.stream import DeadEnd, Match, Packets, Result, State, Stream
 from airfare.protocol.ports import RouteQuery
 from airfare.radio.linux import ebpf
 from airfare.radio.linux import enforcer as enforcer_module
 from airfare.radio.linux.datapath.bypass import Bypass, Reading
 from airfare.radio.linux.shaping.unshaped import Unshaped
 from tests.radio.linux.plain.chains import stays
-from tests.radio.linux.roofs import LADDER, PATIENCE_S, PORT, TOP, at_the_top, stream, udp_socket, wrap
+from tests.radio.linux.roofs import LADDER, PATIENCE_S, PORT, TOP, at_the_top, start, stream, udp_socket, wall, wrap
 from tests.radio.linux.test_enforcer import V4, applied, bench, comes_to_pass, session
 from tests.radio.linux.traffic import until
 
@@ -262,5 +263,26 @@ def test_a_running_stream_stalls_when_offloading_begins(roofs, kind):
             await stalls_as_unshaped(sender, "a")
             print(f"it stalled after {time.monotonic() - began:.1f} s")
             offloading.cancel()
+
+    roofs.play("a", story)
+
+
+@pytest.mark.realtime
+def test_packets_that_nat_gives_a_streams_port_are_not_taken_for_offloaded_ones(roofs):
+    roofs.wire("a", "b")
+    roofs.route("ab")
+    wall(roofs["a"].namespace, "postrouting priority srcnat", "udp sport 8443 masquerade to :443", "nat")
+    roofs.start()
+
+    async def story(client):
+        async with Sender(client, "film") as sender:
+            await start(sender, Stream("film", roofs["b"].v4, LADDER, 0, match=Match("udp", source_port=443)))
+            with udp_socket(roofs["a"].namespace, roofs["b"].v4) as out:
+                out.bind(("", 8443))
+                for _ in range(400):
+                    out.sendto(bytes(1200), (roofs["b"].v4, PORT))
+                    await asyncio.sleep(0.02)
+                    assert not (sender.grant.cause and sender.grant.cause.dead_end)
+        assert "set exited_" in roofs["a"].namespace.run("nft list table inet airfare_arrival")
 
     roofs.play("a", story)

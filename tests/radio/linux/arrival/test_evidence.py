@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import socket
 import time
 
 import pytest
@@ -175,6 +176,38 @@ def test_tcp_from_beyond_a_router_stalls_while_its_tail_drops_it_in_silence(roof
             assert sender.grant.state is State.STALLED and sender.grant.kbps
             roofs["c"].namespace.run("nft delete table inet wall")
             await until(lambda: sender.grant.state is State.ACTIVE, "it to resume", PATIENCE_S)
+
+    roofs.play("a", story)
+
+
+def test_a_stream_stalls_while_its_player_keeps_connecting_and_the_answers_are_dropped_in_silence(roofs):
+    chain(roofs, "Abc")
+    viewer, address = household(roofs, "abc", 7)
+    with server_beyond_a_router(roofs).entered():
+        listener = roofs.stack.enter_context(socket.create_server(("10.64.102.2", 8080)))
+    for mute in viewer, roofs["c"].namespace:
+        mute.set("ipv4/icmp_echo_ignore_all", 1)
+    start_relays(roofs, "Abc")
+
+    async def keep_connecting():
+        while True:
+            with viewer.entered():
+                player = socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+            with player:
+                player.connect_ex(listener.getsockname())
+                await asyncio.sleep(2)
+
+    async def story(client):
+        async with Sender(client, "film") as sender:
+            await start(sender, Stream("film", address, LADDER[:2], 0, match=Match("tcp", source_port=8080)))
+            connecting = asyncio.create_task(keep_connecting())
+            await stays(lambda: not has_a_dead_end(sender), 9)
+            wall(roofs["c"].namespace, "forward priority 0", f"ip daddr {address} drop")
+            await until(lambda: has_a_dead_end(sender), "the stall")
+            await stays(lambda: sender.grant.state is State.STALLED, 6)
+            roofs["c"].namespace.run("nft delete table inet wall")
+            await until(lambda: sender.grant.state is State.ACTIVE, "it to resume", PATIENCE_S)
+            connecting.cancel()
 
     roofs.play("a", story)
 

@@ -27,7 +27,7 @@ class Counters:
         self._elements: dict[Tally, Tracked[str, str]] = {}
         self._rules: Ruleset | None = None
         self._uses: Counter[Spot] = Counter()
-        self._totals: dict[Tally, dict[bytes, Element]] = {}  # at the last reading
+        self._totals: dict[str, dict[bytes, Element]] = {}  # at the last reading
         self._refused: set[Element] = set()  # likewise
 
     @property
@@ -62,9 +62,9 @@ class Counters:
         totals = {}
         with contextlib.suppress(OSError):
             # What has left is read last, so that it includes all that was counted before.
-            for tally in sorted(self._elements, key=lambda each: each.point is Point.LEFT):
+            for tally in sorted(self._elements, key=lambda each: each.point in (Point.LEFT, Point.EXITED)):
                 if self._elements[tally] and tally.point is not Point.WATCHED:
-                    totals[tally] = {each.key: each for each in await self._table.read(tally.name)}
+                    totals[tally.name] = {each.key: each for each in await self._table.read(tally.name)}
             refused = await self._newly_refused()
             if not await self._table.has_other_rules():
                 before, self._totals = self._totals, totals
@@ -91,24 +91,29 @@ class Count(Struct, frozen=True, gc=False):
     bytes: int = 0
 
 
+NOTHING = Count()
+
+
 class Reading(Struct, frozen=True):
-    before: dict[Tally, dict[bytes, Element]]
-    after: dict[Tally, dict[bytes, Element]]
+    before: dict[str, dict[bytes, Element]]
+    after: dict[str, dict[bytes, Element]]
     refused: Set[tuple[str, bytes]]  # the `Key.quote` of each stream about whose packets a new error has come
     is_partial: bool  # A flowtable takes packets past the counters, but only those that the firewall has let through.
 
     def count(self, spot: Spot) -> Count | None:
         """Since the last reading. None if it is new, or has been made anew."""
         try:
-            before, after = self.before[spot.tally][spot.packed], self.after[spot.tally][spot.packed]
+            before, after = self.before[spot.set_name][spot.packed], self.after[spot.set_name][spot.packed]
         except KeyError:
             return None
+        if after.packets == before.packets:
+            return NOTHING
         packets, size = after.packets - before.packets, after.bytes - before.bytes
         return None if packets < 0 else Count(max(packets, size // SEGMENT_BYTES), size)
 
     def least_packets(self, spot: Spot) -> int:
         """An offloaded or reassembled packet counts as one."""
-        before, after = (each.get(spot.tally, {}).get(spot.packed) for each in (self.before, self.after))
+        before, after = (each.get(spot.set_name, {}).get(spot.packed) for each in (self.before, self.after))
         return max(after.packets - before.packets, 0) if before and after else 0
 
     def packets(self, spot: Spot | None) -> int:

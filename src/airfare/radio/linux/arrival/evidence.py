@@ -6,12 +6,12 @@ of the stream's packets takes its rate away. A doubt makes it unconfirmed: it is
 
 from dataclasses import dataclass, field
 
-from airfare.radio.linux.arrival.counters import Reading
+from airfare.radio.linux.arrival.counters import NOTHING, Reading
 from airfare.radio.linux.arrival.feedback import Feedback, Progress
 from airfare.radio.linux.arrival.loss import FORGET_S, Loss
 from airfare.radio.linux.arrival.replies import Replies
 from airfare.radio.linux.arrival.spots import SMALL_BYTES, Key, Point, Spot
-from airfare.radio.linux.arrival.surplus import Surplus
+from airfare.radio.linux.arrival.surplus import Surplus, is_surplus
 
 DENSE = 5  # packets in one reading. One that enters is counted twice, before NAT and after it.
 LATELY_S = 2.0  # within which a stream that flows has been acknowledged
@@ -29,8 +29,9 @@ class Evidence:
     repeated: Spot | None = None  # These two are counted at its home, and before a tail.
     answers: list[Spot] = field(default_factory=list)
     from_previous: list[Spot] = field(default_factory=list)  # once more has left than the previous relay has reported
+    exited: Spot | None = None  # once the next relay has reported a surplus
     surplus: Surplus = field(default_factory=Surplus)
-    surplus_readings: int = 0  # in a row
+    surplus_readings: int = 0  # in a row, in which more has left than the previous relay has reported
     replies: Replies = field(default_factory=Replies)
     _progress: Progress = field(default_factory=Progress)
     _feedback: Feedback = field(default_factory=Feedback)
@@ -50,17 +51,26 @@ class Evidence:
 
     @property
     def spots(self) -> list[Spot]:
-        optional = filter(None, (self.offered, self.fitting, self.returned, self.repeated))
+        optional = filter(None, (self.offered, self.fitting, self.returned, self.repeated, self.exited))
         return [self.key.at(Point.WATCHED), self.left, self.sent, *self.answers, *self.from_previous, *optional]
 
     def listen(self) -> None:
         self.repeated = None if self.key.protocol == "udp" else self.key.at(Point.REPEATED)
-        self.answers = self.key.answers() if self.repeated or self.key.port else []
+        self.answers = self.key.answers() if self.key.protocol == "udp" else self.answers
+
+    @property
+    def lacks_answers(self) -> bool:
+        """Those to TCP matter only once it has repeated a segment."""
+        return self._progress.has_repeated and not self.answers
 
     def take(self, now: float, reading: Reading, reported: int) -> bool:
         """Returns whether any of its packets has left."""
         if (left := reading.count(self.left)) is None:
+            self.surplus.note_gap()
             return False
+        self.surplus.note_departures(max(left.packets, reading.packets(self.exited)))
+        if left.packets or self.surplus_readings:
+            self.surplus_readings = (self.surplus_readings + 1) * is_surplus(left.packets, reported)
         entered, reported = reading.packets(self.offered), 0 if reading.is_partial else reported
         if left.packets:
             self._has_left = True
@@ -68,10 +78,10 @@ class Evidence:
             self._doubt.note_departure(now)
         elif (entered or reported) and self.key.port and not reading.is_partial:
             self.loss.note_missing(now, entered, reported)
-        elif self.fitting or entered or reported:
+        elif entered or reported or reading.packets(self.fitting):
             self._note_doubt(now, reading, reported)
-        if self.answers and not reading.is_partial:
-            answers = reading.total(self.answers)
+        if (self.answers or self.repeated) and not reading.is_partial:
+            answers = reading.total(self.answers) if self.answers else NOTHING
             self._was_answered |= bool(answers.packets)
             if self.repeated:
                 self._progress.note(now, left.bytes, reading.packets(self.repeated), answers.packets)

@@ -31,6 +31,10 @@ class Progress:
     _first_at: float = math.inf  # of the repeats
     _last_at: float = -math.inf
 
+    @property
+    def has_repeated(self) -> bool:
+        return self._last_at > -math.inf
+
     def note(self, now: float, sent_bytes: int, repeats: int, answers: int) -> None:
         if repeats:
             self._fresh_bytes, self._first_at, self._last_at = 0, min(self._first_at, now), now

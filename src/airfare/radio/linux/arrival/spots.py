@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from airfare.model.stream import Packets
 from airfare.protocol.ports import RouteQuery
-from airfare.radio.linux.datapath.elements import encoder_for
+from airfare.radio.linux.datapath.elements import Encoder, encoder_for
 from airfare.radio.linux.datapath.ruleset import MESH, Chain, Ruleset
 from airfare.radio.linux.forwarding import parse_address
 from airfare.radio.linux.kernel import Address, Network
@@ -60,8 +60,10 @@ class Point(StrEnum):
     ANY_INSIDE = "any_inside"  # from any source, by a mesh interface
     LEFT = "left"  # to anywhere, this machine's programs included
     REPEATED = "repeated"  # those of them that TCP sends for at least the third time, each after a pause
+    EXITED = "exited"  # by a mesh interface, after all NAT
     SENT = "sent"  # by a mesh interface, under a grant if the stream has a port
     ANSWERED = "answered"  # from the viewer, with the stream's ports the other way round
+    ACKNOWLEDGED = "acknowledged"  # likewise, but only TCP that neither opens nor closes a connection
     RETURNED = "returned"  # from the viewer, whatever they are
 
 
@@ -113,12 +115,17 @@ class Tally(Struct, frozen=True, cache_hash=True):
             case Point.REPEATED:
                 watched = replace(self, point=Point.WATCHED).name
                 yield "leaving", f"meta length > {TCP_HEADERS_BYTES} {key} @{watched} jump resending"
+                opening = "syn == syn" if self.side else "(syn | ack) == syn | ack"  # A scan repeats its SYN too.
+                yield "leaving", f"tcp flags & {opening} {key} @{watched} jump resending"
                 yield "repeated", f"{key} {found}"
+            case Point.EXITED:
+                yield "left", f"oifname {MESH} {key} {found}"
             case Point.SENT:
                 yield "sent", f"{ip} dscp != 0 {key} {found}" if self.side else f"{key} {found}"
-            case Point.ANSWERED:
+            case Point.ANSWERED | Point.ACKNOWLEDGED:
                 other_side = self.side and ("dport" if self.side == "sport" else "sport")
-                yield "entering", f"{self._key('saddr', other_side)} {found}"
+                plain = "tcp flags & (syn | fin | rst) == 0" if self.point is Point.ACKNOWLEDGED else ""
+                yield "entering", f"{plain} {self._key('saddr', other_side)} {found}"
             case Point.RETURNED:
                 yield "entering", f"iifname {MESH} {ip} saddr {found}"
 
@@ -135,17 +142,23 @@ def _name(tally: Tally) -> str:
     return f"{tally.point}_{zlib.crc32(repr(tally).encode()):08x}"
 
 
+@lru_cache(256)
+def _encoder(tally: Tally) -> Encoder:
+    return encoder_for(tally.declaration)
+
+
 class Spot(Struct, frozen=True, cache_hash=True):
     """One element of one set, and so one counter."""
 
     tally: Tally
+    set_name: str
     text: str
     packed: bytes
 
     @classmethod
     def of(cls, tally: Tally, *fields: object) -> Self:
         text = " . ".join(map(str, fields))
-        return cls(tally, text, encoder_for(tally.declaration).key(text))
+        return cls(tally, tally.name, text, _encoder(tally).key(text))
 
 
 class Key(Struct, frozen=True, cache_hash=True):
@@ -174,7 +187,9 @@ class Key(Struct, frozen=True, cache_hash=True):
 
     def answers(self) -> list[Spot]:
         """RTP's reports have the next port."""
-        ports = {self.port, self.port and min(self.port + (self.protocol == "udp"), 65_535)}
+        if self.protocol != "udp":
+            return [self.at(Point.ACKNOWLEDGED)]
+        ports = {self.port, min(self.port + 1, 65_535)} if self.port else ()
         return [replace(self, port=port).at(Point.ANSWERED) for port in ports]
 
     def quote(self) -> tuple[str, bytes]:

@@ -20,12 +20,16 @@ class Surplus:
     _credit: int = 0  # for the packets that have left, and that the next relay may yet count
     _is_counting: bool = False
 
-    def note(self, left: int | None, received: int) -> bool:
-        """Takes None if what has left is not known. Returns whether packets go round the rules."""
-        if left is None:
-            self._credit = MOST_QUEUED * self._is_counting
-            return False
-        self._credit, self._is_counting = min(self._credit + FACTOR * left - received, MOST_QUEUED), True
+    def note_departures(self, packets: int) -> None:
+        self._credit, self._is_counting = min(self._credit + FACTOR * packets, MOST_QUEUED), True
+
+    def note_gap(self) -> None:
+        """For a while, what has left was not counted."""
+        self._credit = MOST_QUEUED * self._is_counting
+
+    def shows_a_bypass(self, received: int) -> bool:
+        """Takes what the next relay has reported."""
+        self._credit -= received
         if is_bypassed := self._credit <= -LEAST_PACKETS:
             self._credit = 0
         return is_bypassed

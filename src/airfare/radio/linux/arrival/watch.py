@@ -11,11 +11,12 @@ that they can. `evidence` weighs what is known of each stream. An idle stream lo
 """
 
 import asyncio
+import contextlib
 import logging
 import math
 import time
 from collections import defaultdict
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from ipaddress import ip_network
 
 from airfare.model.stream import Packets
@@ -25,7 +26,6 @@ from airfare.radio.linux.arrival.evidence import Evidence
 from airfare.radio.linux.arrival.exits import Exits
 from airfare.radio.linux.arrival.reports import Reports
 from airfare.radio.linux.arrival.spots import Key, Point, Spot
-from airfare.radio.linux.arrival.surplus import is_surplus
 from airfare.radio.linux.datapath.receivers import MAC_BYTES
 from airfare.radio.linux.forwarding import parse_address
 from airfare.radio.linux.kernel import Address, Kernel, KernelRoute
@@ -96,7 +96,9 @@ class Watch:
         if self._counters and any(self._streams.values()):
             reading = await self._counters.read()
         self._judge(time.monotonic(), reported, reading)
-        self._compare_counts(reported, reading)
+        if reading and not reading.is_partial:
+            self._report_surpluses(reading)
+            self._hear_of_surpluses(reported, reading)
         self._follow_streams()
         if self._counters:
             if (now := time.monotonic()) >= self._check_at:
@@ -124,6 +126,8 @@ class Watch:
                     busy_exits.add(way)
                 sent = max(reading.packets(each.sent), sent * reading.is_partial)
                 self._count_more(query, each, reading)
+            else:
+                each.surplus.note_gap()
             if each.returned:
                 each.replies.note(
                     now,
@@ -148,47 +152,53 @@ class Watch:
         self._report(onward)
 
     def _count_more(self, query: RouteQuery, each: Evidence, reading: Reading) -> None:
-        enters_a_tail = not each.returned and (hop := self._routing.hop_of(query)) and hop.is_a_tail
-        needs_own_count = reading.is_partial and not (each.is_home or each.fitting)  # Reports are then of no use.
-        if self._counters and (enters_a_tail or needs_own_count):
-            before = each.spots
-            if enters_a_tail:
+        if not each.returned and (hop := self._routing.hop_of(query)) and hop.is_a_tail:
+            with self._changing_spots(each):
                 each.returned = each.key.at(Point.RETURNED)
                 each.listen()
-            if needs_own_count:
+        if each.lacks_answers:
+            with self._changing_spots(each):
+                each.answers = each.key.answers()
+        if reading.is_partial and not (each.is_home or each.fitting):  # Reports are then of no use.
+            with self._changing_spots(each):
                 each.fitting = each.key.at(Point.ANY_INSIDE)
+
+    @contextlib.contextmanager
+    def _changing_spots(self, each: Evidence) -> Iterator[None]:
+        before = each.spots
+        yield
+        if self._counters:
             self._counters.add(each.spots)
             self._counters.discard(before)
 
-    def _compare_counts(self, reported: Mapping[tuple[str, bytes], int], reading: Reading | None) -> None:
-        """A report from the next relay is of a `surplus`."""
+    def _report_surpluses(self, reading: Reading) -> None:
+        """Other relays may send packets that fit the same start, so they are counted by the previous one's address."""
         back: defaultdict[RoutedHop, dict[bytes, int]] = defaultdict(dict)
-        surplus_of = {digest for _, digest in reported}
         for query, each in self._streams.items():
-            if each is None:
-                continue
-            left = count.packets if reading and not reading.is_partial and (count := reading.count(each.left)) else None
-            hop = self._routing.hop_of(query) if each.digest in surplus_of else None
-            received = reported.get((hop.relay, each.digest), 0) if hop and hop.relay != query.previous_hop else 0
-            if each.surplus.note(left, received) and hop and hop.interface and self.on_bypass:
-                self.on_bypass(hop.interface.settings.name)
-            if query.previous_hop and reading and left is not None:
-                expected = reported.get((query.previous_hop, each.digest), 0)
-                each.surplus_readings = (each.surplus_readings + 1) * is_surplus(left, expected)
-                if each.surplus_readings > 1 and (links := self._count_from(query.previous_hop, each)):
-                    back[links[0]][each.digest] = sum(map(reading.least_packets, each.from_previous))
+            if each and each.surplus_readings > 1 and query.previous_hop:
+                links = {mac: hop for hop, mac in self._routing.links_to(query.previous_hop) if len(mac) == MAC_BYTES}
+                if each.surplus_readings == 2 or not each.from_previous:
+                    with self._changing_spots(each):
+                        each.from_previous = [each.key.at(Point.FROM_PREVIOUS, mac.hex(":")) for mac in links]
+                elif links:
+                    back[next(iter(links.values()))][each.digest] = sum(map(reading.least_packets, each.from_previous))
         for link, packets in back.items():
             self.report(link, packets)
 
-    def _count_from(self, neighbour: str, each: Evidence) -> list[RoutedHop]:
-        """Other relays may send packets that fit the same start. Returns the links that tell this one's apart."""
-        links = [(hop, mac) for hop, mac in self._routing.links_to(neighbour) if len(mac) == MAC_BYTES]
-        spots = [each.key.at(Point.FROM_PREVIOUS, mac.hex(":")) for mac in sorted({mac for _, mac in links})]
-        if self._counters and spots != each.from_previous:
-            self._counters.add(spots)
-            self._counters.discard(each.from_previous)
-            each.from_previous = spots
-        return [hop for hop, _ in links]
+    def _hear_of_surpluses(self, reported: Mapping[tuple[str, bytes], int], reading: Reading) -> None:
+        """NAT can give other packets a stream's port after they were counted, so it first counts them after that."""
+        digests = {digest for _, digest in reported}
+        for query, each in self._streams.items():
+            hop = self._routing.hop_of(query) if each and each.digest in digests else None
+            if not (each and hop and hop.interface and hop.relay != query.previous_hop and self.on_bypass):
+                continue
+            if (received := reported.get((hop.relay, each.digest))) is None:
+                continue
+            if not each.exited:
+                with self._changing_spots(each):
+                    each.exited = each.key.at(Point.EXITED)
+            elif reading.count(each.exited) is not None and each.surplus.shows_a_bypass(received):
+                self.on_bypass(hop.interface.settings.name)
 
     def _weigh_denials(self, now: float, doubts: Doubts) -> tuple[set[RouteQuery], set[RouteQuery]]:
         """Returns the streams that have yet to overrule a router's word, and those of them that wait for a try.

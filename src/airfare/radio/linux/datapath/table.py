@@ -91,6 +91,10 @@ class Table:
         return self._loaded is not None
 
     @property
+    def is_missing(self) -> bool:
+        return self.is_loaded and self.missing_since < math.inf
+
+    @property
     def working(self) -> bool:
         """Whether every rule and element is in force."""
         return self.is_loaded and not any(each.refused for each in self._sets.values())

@@ -83,6 +83,10 @@ class Fencing:
         self._has_old_table = False  # that another program has loaded
         self._has_failed = False  # to make a device, since the last check
 
+    @property
+    def lacks_rules(self) -> bool:
+        return self._table.is_missing
+
     def order(self, orders: Mapping[str, FenceOrder]) -> None:
         if orders != self._orders:
             self._orders = orders
