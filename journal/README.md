@@ -57,6 +57,7 @@ older ones use older names, and their figures are of the commits that they name.
 | [reading-the-radios](reading-the-radios.md) | When does a radio's own figure count? | Only where pings and idle airtime show nothing better. |
 | [booking-a-meeting](booking-a-meeting.md) | How do late viewers get room without evicting a stream? | By a fixed limit on each link, from the moment of booking. |
 | [deadlines-for-cuts](deadlines-for-cuts.md) | Why did overloads outlast 2 s? | Cuts depended on a steward, or on being just deep enough. Guards now keep the deadline too, at a cost in picture. |
+| [ending-every-overload-in-time](ending-every-overload-in-time.md) | Why did the last overloads outlast 2 s? | Each deadline had an exception. The dearest came from counting a raise twice, so it could go at little cost. |
 | [riding-out-short-silences](riding-out-short-silences.md) | Must a pause of a second stall a stream? | No. It falls to its base layer first. |
 | [slow-relays-and-second-boxes](slow-relays-and-second-boxes.md) | Must a busy relay, or a second box of its name, stall its streams? | No. Each stream has its own patience, and the box that carries streams keeps the name. |
 | [the-ledgers-last-wrong-answers](the-ledgers-last-wrong-answers.md) | How does a confirmed stream keep its rank and its name? | Every saved start is admitted, and the earlier of two streams of one name is renamed. |

@@ -22,7 +22,7 @@ Choosing among the nearer half of the senders, as before, gave 0.973 for the fir
 
 ### Pinning in every overload
 
-The exact rule pins in every overload. (Over 120 s, the town had 0.86 before.) It is kept as `experiments/pin-in-every-overload.patch`.
+The exact rule pins in every overload. (Over 120 s, the town had 0.86 before.) It has since become [the rule](ending-every-overload-in-time.md), at far less cost.
 
 | variant | first evening | town |
 | --- | --- | --- |

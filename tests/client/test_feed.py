@@ -207,6 +207,22 @@ def test_a_sender_keeps_to_its_base_layer_while_a_cut_may_be_held_up_in_a_queue(
     play(story)
 
 
+def test_a_sender_keeps_to_its_base_layer_while_its_home_is_in_arrears_with_cuts(play, monkeypatch):
+    async def story(home, client):
+        async with following(home, client, "news") as (id, changes):
+            await home.tell({id: layered(2, 4000)}, alive=True)
+            assert await changes.get() == layered(2, 4000)
+            await home.tell(alive=True, in_arrears=True)
+            assert await changes.get() == layered(6, 500)
+            await home.tell({id: layered(34, 2000)}, in_arrears=True)
+            assert await changes.get() == layered(38, 500)
+            await home.tell(alive=True)
+            assert await changes.get() == layered(42, 2000)
+
+    monkeypatch.setattr("airfare.client.feed.UNSURE_S", HOUR_S)
+    play(story)
+
+
 def test_a_sender_that_has_used_up_its_spare_versions_subscribes_again_without_a_stall(play, monkeypatch):
     async def story(home, client):
         async with following(home, client, "news") as (id, changes), following(home, client, "other"):

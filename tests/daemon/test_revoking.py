@@ -21,6 +21,7 @@ def test_a_follower_is_cut_off_by_a_reload_only_if_that_revokes_its_token():
                 heard.append((await websocket.receive()).type is aiohttp.WSMsgType.TEXT)
 
     heard, followers, settings = [], Followers(None, print), SimpleNamespace(tokens=Tokens("old"))
-    shell = SimpleNamespace(followers=followers, follower=followers.connected, patience_s=float)
+    relay = SimpleNamespace(is_in_arrears=False)
+    shell = SimpleNamespace(followers=followers, follower=followers.connected, patience_s=float, relay=relay)
     asyncio.run(asyncio.wait_for(story(), 60))
     assert heard == [True, False]

@@ -8,18 +8,19 @@ from airfare.model.stream import State
 from airfare_lab.audit import check
 from airfare_lab.scenario import Hearing
 from airfare_lab.simulator import Simulation
-from airfare_lab.simulator.hazards import Hazards, OneWayLoss
+from airfare_lab.simulator.hazards import Hazards, OneWayLoss, SlowProcessor
 from tests.protocol.meshes import link, mesh, rates, start
 
 
-def play(way_round, lost_at, more_links=(), more_hears=()):
+def play(way_round, lost_at, more_links=(), more_hears=(), after_s=1.5, priority=5, slow=""):
     """The fade leaves room for only one of the two streams."""
     detour = [link(ends, channel=n) for n, ends in enumerate(pairwise(way_round), 3)]
-    links = [link("ha", channel=2), link("ab", 1.25), link("xy", ((0, 1.25), (lost_at + 1.5, 0.625))), *detour]
-    starts = start(0, "xy", "old"), start(10, "hb", "new", priority=5)
+    links = [link("ha", channel=2), link("ab", 1.25), link("xy", ((0, 1.25), (lost_at + after_s, 0.625))), *detour]
+    starts = start(0, "xy", "old"), start(10, "hb", "new", priority=priority)
     scenario = mesh([*links, *more_links], *starts, hears=(Hearing("a", "x", 1), *more_hears), duration_s=25)
     losses = OneWayLoss("a", "x", lost_at, 25, 1), OneWayLoss("x", "a", lost_at, 25, 1)
-    lines = Simulation(scenario, Hazards(losses=losses)).finish()
+    processors = tuple(SlowProcessor(relay, begin=8, event_s=0.016) for relay in slow)
+    lines = Simulation(scenario, Hazards(losses=losses, processors=processors)).finish()
     return check(scenario, lines), lines
 
 
@@ -28,11 +29,27 @@ def test_an_overload_ends_within_2_s_although_the_way_round_has_four_hops_or_mor
     assert not any("overload" in play(way_round, 10.5 + n / 10)[0] for n in range(8))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a relay in crowded air passes no flood on")
 def test_an_overload_ends_within_2_s_although_a_relay_on_the_way_round_hears_a_crowd():
     idle = [link(ends, channel=30) for ends in ("lw", "pq", "rs", "tu")]
     crowd = [Hearing("l", relay, 30) for relay in "pqrstu"]
     assert not any("overload" in play("aklmx", 10.8 + n / 10, idle, crowd)[0] for n in range(6))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("slow", ["", "a", "l", "x"])
+@pytest.mark.parametrize("priority", [0, 5])
+@pytest.mark.parametrize("after_s", [0.3, 0.8, 1.5])
+def test_an_overload_ends_within_2_s_whichever_relay_is_slow_and_whichever_stream_ranks_higher(after_s, priority, slow):
+    for lost_at in (10.6 + n / 10 for n in range(12)):
+        broken, lines = play("aklmx", lost_at, after_s=after_s, priority=priority, slow=slow)
+        assert broken.keys() <= {"preemption", "answer"}
+        if rates(lines, "new"):
+            assert rates(lines, "new" if priority else "old")[-1].state is State.ACTIVE
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a loss takes 0.6 s to notice")
+def test_an_overload_ends_within_2_s_although_the_fade_follows_the_loss_at_once_and_the_way_round_has_nine_hops():
+    assert not any("overload" in play("aklmnopqrx", 11.5 + n / 10, after_s=0.3, priority=0)[0] for n in range(3))
 
 
 @pytest.mark.parametrize("lost_at", [10.8 + n / 10 for n in range(6)])

@@ -386,6 +386,32 @@ def test_a_steward_on_a_sixtieth_of_a_core_cuts_300_streams_within_2_s_for_a_riv
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/deadlines-for-cuts.md")
 def test_a_steward_on_a_sixtieth_of_a_core_that_is_their_home_too_cuts_300_streams_within_2_s():
-    assert "overload" not in check(*fade_at_a_slow_steward(400, 3e-5, share_left=1, rival_mbps=2, steward="a"))
+    assert not check(*fade_at_a_slow_steward(400, 3e-5, share_left=1, rival_mbps=2, steward="a"))
+
+
+@pytest.mark.slow
+def test_such_a_home_ends_the_overload_of_its_own_link_in_time_and_stalls_no_stream():
+    assert not check(*fade_at_a_slow_steward(400, 3e-5, share_left=0.5, steward="a"))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("call_s", [1e-4, 3e-4, 1e-3])
+def test_however_slow_a_home_is_upper_layers_overload_no_group_for_2_s(call_s):
+    assert "overload" not in check(*fade_at_a_slow_steward(120, call_s, share_left=1, rival_mbps=2, steward="a"))
+
+
+@pytest.mark.slow
+def test_the_senders_of_a_slow_home_keep_to_their_base_layers_until_it_has_passed_on_every_cut_from_afar():
+    links = link("ab", 2000, channel=2), link("bc", 2000, channel=3), link("cd", ((0, 400), (25, 120)), channel=4)
+    starts = [start(n / 50, "ad", f"s{n}", "fine") for n in range(400)]
+    ladders = {"fine": tuple((100 * n, 20 + 20 * n**0.5) for n in range(1, 13))}
+    scenario = mesh(links, *starts, duration_s=35, ladders=ladders, control=Control(100, 5))
+    simulation, _ = kept_promises(scenario, hazards=Hazards(processors=(SlowProcessor("a", begin=20, call_s=3e-5),)))
+    assert sum(simulation.grant(each.stream).kbps for each in starts) > 100_000
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each preemption takes the home's time")
+def test_a_steward_on_a_sixtieth_of_a_core_that_is_their_home_too_preempts_100_of_400_streams_within_2_s():
+    assert "overload" not in check(*fade_at_a_slow_steward(400, 3e-5, share_left=0.08, steward="a"))

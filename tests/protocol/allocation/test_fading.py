@@ -67,8 +67,12 @@ class FadingBench(Bench):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("seed", [*range(8), 42, 184, 241])
-def test_no_overload_of_five_minutes_of_fading_lasts_over_2_s(seed):
-    bench = FadingBench(seed)
-    bench.run(300)
-    assert len(bench.spells) > 10
-    assert max(bench.spells) <= 2
+def test_no_overload_of_five_minutes_of_fading_lasts_over_2_s(seed, monkeypatch):
+    """The fade margin makes overloads rare, so the deadlines are also tested without it."""
+    with_margin = FadingBench(seed)
+    with_margin.run(300)
+    monkeypatch.setattr("airfare.protocol.allocation.sharing.fade_margin", lambda now, group: 0)
+    without = FadingBench(seed)
+    without.run(300)
+    assert len(without.spells) > 10
+    assert max(with_margin.spells + without.spells) <= 2

@@ -4,8 +4,12 @@ from itertools import pairwise
 
 import pytest
 
+from airfare.model.stream import State
+from airfare.protocol.constants import SLOW_DOWN_S
+from airfare_lab.audit import check
 from airfare_lab.scenario import Control, Crash
-from tests.protocol.meshes import kept_promises, link, mesh, start
+from airfare_lab.simulator import Simulation
+from tests.protocol.meshes import kept_promises, link, mesh, rates, start
 
 RADIOS_OF_S = [link("s" + leaf, channel=20 + n) for n, leaf in enumerate("xyz")]  # which make it the steward
 LADDERS = {kbps: ((int(kbps), 50.0),) for kbps in ("300", "500", "800", "1200")}
@@ -35,9 +39,15 @@ def test_an_overload_ends_within_2_s_although_a_steward_three_slow_hops_away_die
         play("ab bc cd bs", {"cd": (12, 3.98)}, "ac1200 ad1200 cb800 dc1200 ba1200 da300", crash_at, hop_ms=150)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/deadlines-for-cuts.md")
-def test_a_rival_whose_sender_is_seven_slow_hops_from_a_fade_is_preempted_in_time_although_the_steward_dies():
-    way = [link(ends, channel=30 + n) for n, ends in enumerate(pairwise("pqrte"))]
+@pytest.mark.parametrize("hops", [2, 3, 4, 5, 6])
+@pytest.mark.parametrize("crash_at", [15.9, 16.2, 16.35])
+def test_an_overload_ends_in_time_although_the_steward_dies_and_the_rival_that_must_stop_is_far_away(hops, crash_at):
+    """Its sender is three hops more from the fade. If that is too far, a nearer stream gives way for a few seconds."""
+    way = [link(ends, channel=30 + n) for n, ends in enumerate(pairwise("pqrtuv"[:hops] + "e"))]
     links = link("ab", ((0, 5), (16.1, 2))), *(link(ends, 5) for ends in ("ac", "ce")), "as", *way, *RADIOS_OF_S
     starts = start(3, "ba", "near", "1200"), start(5, "pc", "far", "1200"), start(4, "ac", "between", "800")
-    kept_promises(mesh(links, *starts, Crash(16.2, "s"), ladders=LADDERS, duration_s=22))
+    scenario = mesh(links, *starts, Crash(crash_at, "s"), ladders=LADDERS, duration_s=26)
+    lines = Simulation(scenario).finish()
+    last = [rates(lines, name)[-1] for name in ("near", "between", "far")]
+    assert [rate.state for rate in last] == [State.ACTIVE, State.ACTIVE, State.PREEMPTED]
+    assert check(scenario, lines).keys() <= ({"preemption"} if last[-1].t > 18.1 - SLOW_DOWN_S else set())

@@ -21,6 +21,7 @@ from airfare.protocol.allocation.overloads import Overloads
 from airfare.protocol.allocation.policy import Policy
 from airfare.protocol.allocation.radio_limits import is_over_ceiling, radio_limits
 from airfare.protocol.allocation.reports import NO_LOAD, Reports
+from airfare.protocol.allocation.stragglers import Stragglers
 from airfare.protocol.allocation.thrift import ThriftySharing
 from airfare.protocol.allocation.zone import Zone
 from airfare.protocol.clock import Alarm, Clock
@@ -62,6 +63,7 @@ class Allocator:
         self._has_ceilings = False
         self._starts: dict[Path, None] = {}
         self._pending_starts = preemption.PendingStarts()
+        self._stragglers = Stragglers(self._alarm.by)
         self._preempted: dict[Path, Group] = {}
         self._pinned: dict[Path, None] = {}
         self._rising: dict[Path, None] = {}  # the paths whose targets are not yet reserved
@@ -262,6 +264,7 @@ class Allocator:
             if path not in before and path.kept and now < (due := self._may_await_news_until(now, path, group)):
                 del self._preempted[path]
                 self._alarm.by(due)
+        self._preempted |= self._substitutes(now)
         resumed = [path for path in before if path not in self._preempted]
         stopped = [path for path, group in self._preempted.items() if group is not before.get(path)]
         for path in resumed:
@@ -274,6 +277,13 @@ class Allocator:
             self._sharing.stop(path, is_queueing=self._preempted[path].load.kept > c.QUEUE_LOAD)
             self._cut(now, path)
         self._aim(resumed + stopped)
+
+    def _substitutes(self, now: float) -> dict[Path, Group]:
+        def began_at(path: Path) -> float:
+            return min([self._overloads.earliest_start(now, group) for group in path.route.shares], default=now)
+
+        refused = {path: None for path in self._starts if path.obstacle >= Obstacle.REFUSED}
+        return self._stragglers.substitutes(now, self._preempted | refused, began_at)
 
     def _heard_at(self, link: LinkFacts) -> float:
         """A preemption waits for a time or for this guard's next letter, and neither causes a plan by itself."""

@@ -132,6 +132,7 @@ class Link:
 
 class Group:
     __slots__ = (
+        "fade_margin",
         "formed_at",
         "headroom",
         "is_known",
@@ -150,6 +151,7 @@ class Group:
         self.is_known = False  # whether the airtime of all that its links hold is known
         self.load = NOTHING
         self.room = Room.WANTED
+        self.fade_margin = 0.0  # the airtime that plans leave free because an overload would pin streams
         self.headroom = 0.0  # the airtime that thrifty plans leave free
         self.price = 0.0  # in utility per unit of airtime
         self.price_stands_until = -math.inf
@@ -208,6 +210,7 @@ class Path:
 
     __slots__ = (
         "_highest_path_price", "advised", "asked_at", "blocked_in", "born_at", "cause", "ceiling", "curve",
+        "cut_arrives_at",
         "declined_at", "facts", "has_queued", "has_turn", "highest_price", "is_inherited", "is_pinned", "is_planned",
         "is_superseded", "kept", "limit", "obstacle", "preemptions", "proposed", "radio_limit", "rank", "route",
         "ruling", "scouts", "stream", "target", "thin_to", "tolls", "uncleared_since", "waits_since",
@@ -224,6 +227,7 @@ class Path:
         self.target = 0  # the layers that it is to have, once the commit rule lets it
         self.is_pinned = False  # to its base layer, whatever its target, until an overload is known to have ended
         self.kept = 0  # as of the last count
+        self.cut_arrives_at = -math.inf  # at its sender, of the last one
         self.is_planned = False  # whether any of its groups is
         self.obstacle = Obstacle.NONE
         self.blocked_in: Group | None = None

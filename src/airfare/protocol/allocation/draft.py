@@ -38,7 +38,7 @@ class Draft:
         self._costs = {link: 1 / link.firm_kbps(now) if self.is_still and link.cost else link.cost for link in links}
         airtimes = {link: link.sums.planned * cost for link, cost in self._costs.items()}
         self.loads = [sum(map(airtimes.__getitem__, group.links)) for group in groups]
-        self.limits = [MAX_LOAD - 5e-13 - margins.get(group, 0) for group in groups]
+        self.limits = [MAX_LOAD - 5e-13 - max(margins.get(group, 0), group.fade_margin) for group in groups]
         self.moved: dict[Path, int] = {}  # the paths whose targets it has set, each with its earlier target
         self._places = {group: place for place, group in enumerate(groups)}
         self._shares: dict[Route, list[float]] = {}

@@ -59,6 +59,9 @@ class PathFacts:
     rent: float = 0  # the sum of its other zones' prices, in utility per Mbps
     tolls: tuple[float, ...] = ()  # the sums of its other zones' `Ruling.tolls`
     delay_s: float = 0  # from a ruling until it reaches the home
+    round_trip_s: float = 0  # to its contact
+    is_promised: bool = False  # it is a start whose contact has passed on a permit, so its home may have admitted it
+    knows_its_obstacle: bool = True  # its contact has seen that it is refused or preempted, if it is
     explain: bool = False  # its home wants to know which group limits it
     claimed_at: float = -math.inf  # when the steward heard of it as a start, which needs a roll call from then
 

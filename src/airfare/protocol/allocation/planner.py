@@ -6,7 +6,7 @@ stands for that cost. Its width follows how far the group's load has lately move
 
 import heapq
 import math
-from operator import itemgetter
+from operator import itemgetter, sub
 from typing import NamedTuple
 
 from airfare.protocol.allocation import constants as c
@@ -31,6 +31,7 @@ class Planner:
         price = max(sum([group.price for group in draft.groups]), self._least_price)
         self._width = max(c.BARRIER_WIDTH * fullest.deviation(draft.now), c.MIN_BARRIER_WIDTH)
         self._height = 0 if draft.is_still else c.BARRIER_SLOPE * price * self._width
+        self._knees = [c.KNEE - group.fade_margin for group in draft.groups]
         # No raise takes the airtime that the starts on their way will need.
         self._highest = [limit - group.load.coming for group, limit in zip(draft.groups, draft.limits, strict=True)]
 
@@ -98,5 +99,5 @@ class Planner:
     def _barrier(self, loads: list[float]) -> float:
         if not self._height:
             return 0
-        near = [over for load in loads if (over := (load - c.KNEE) / self._width) > -8]
+        near = [over for each in map(sub, loads, self._knees) if (over := each / self._width) > -8]
         return self._height * math.log1p(sum([math.exp(min(over, 50)) for over in near]))

@@ -18,7 +18,7 @@ from airfare.protocol.allocation import prices
 from airfare.protocol.allocation.books import Group, Path, Room, paths_in
 from airfare.protocol.allocation.crowd import foremost
 from airfare.protocol.allocation.draft import Draft, OverdueError
-from airfare.protocol.allocation.overloads import Orders
+from airfare.protocol.allocation.overloads import Orders, fade_margin
 from airfare.protocol.allocation.policy import Policy
 from airfare.protocol.allocation.pooling import Pooling
 from airfare.protocol.allocation.still_air import StillAir
@@ -126,6 +126,8 @@ class Sharing:
         for route in zone.routes.values():
             prices.quote(route)
         self._is_still = all(now >= group.calm_since + c.STILL_S for group in groups or zone.groups)
+        for group in zone.groups:
+            group.fade_margin = fade_margin(now, group) if group.is_planned and not self._is_still else 0
         used = [group for group in groups if group.load.wanted]  # Stalled streams will all resume at once.
         next_prices = self._policy.next_prices(used, paths, self._is_still) if used else []
         for group, price in zip(used, next_prices, strict=True):
@@ -179,7 +181,7 @@ class Sharing:
         delays = {
             group: math.inf
             for group in planned
-            if group not in orders.in_grace and (group not in orders.margins or group.load.planned > MAX_LOAD)
+            if group not in orders.in_grace and (group not in orders.margins or _is_too_full(group))
         }
         for path in waiting:
             is_overdue = now >= path.waits_since + c.SENIOR_WAIT_S
@@ -197,7 +199,7 @@ class Sharing:
             # A bargain paces its own rounds, and needs many to settle. But starts that are waiting come first.
             is_rested = now >= self.pooling.still_at and not any(group.load.applying for group in zone.groups)
         is_due = is_rested and now >= self.plan_at
-        if planned and (is_due or any(group.load.planned > MAX_LOAD for group in delays)):
+        if planned and (is_due or any(map(_is_too_full, delays))):
             self.plan_at = now + c.TICK_S
             draft = Draft(zone.clock, planned, self._shortlist, orders.margins, self._may_rise)
             if draft.excess(delays) > _one_layer_each(draft) / 2:
@@ -255,6 +257,10 @@ class Sharing:
     def _set_target(self, path: Path, layers: int) -> None:
         path.target, self._zone.changed[path] = layers, None
         self._zone.recount(path)
+
+
+def _is_too_full(group: Group) -> bool:
+    return group.load.planned > MAX_LOAD - group.fade_margin
 
 
 def _room_in(group: Group, is_still: bool) -> Room:

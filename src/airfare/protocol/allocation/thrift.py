@@ -76,7 +76,7 @@ class ThriftySharing(Sharing):
         self.survey_at, self._is_still, self._shortlist = now + c.THRIFTY_PERIOD_S, False, {}
         starts_come_first = self.rest_s >= c.SWAMPED_REST_S and self._coming > 0
         for group in groups:
-            upper_layers = max(MAX_LOAD - group.load.certain, 0)
+            group.fade_margin, upper_layers = 0, max(MAX_LOAD - group.load.certain, 0)
             for_fades = c.LEAST_HEADROOM + c.HEADROOM_DEVIATIONS * group.deviation(now)
             group.headroom = min(2 * for_fades if starts_come_first else for_fades, c.HEADROOM_SHARE * upper_layers)
         self._move_prices([group for group in groups if group.load.wanted], paths)

@@ -171,7 +171,8 @@ class Transit:
             flow.awaits_visited_zones = False
             self._to_update.add([flow])
 
-    def _update_if_open(self, flow: Flow) -> None:
+    def update_soon(self, flow: Flow) -> None:
+        """Steps a flow now, unless a slice of others has been stepped already."""
         if flow in self._flows:
             self._to_update.add([flow])
 
@@ -535,7 +536,7 @@ class Transit:
             wiring.dropped_until = math.inf
         elif wiring.dropped_until == math.inf:
             wiring.dropped_until = self._clock.now + LONGEST_DROP_S
-            Alarm(self._clock, partial(self._update_if_open, flow)).by(wiring.dropped_until)
+            Alarm(self._clock, partial(self.update_soon, flow)).by(wiring.dropped_until)
         elif self._clock.now >= wiring.dropped_until:
             layers = 1
         if layers != wiring.thinned and flow.next_hop:

@@ -18,6 +18,7 @@ from airfare.protocol.flows.messages import FREE, Permit
 from airfare.protocol.transport.feed import Change, Urgency
 from airfare.protocol.wire import Obstacle, Standing, Terms, from_log_scale, to_log_scale
 from airfare.protocol.zones.links import BusyLink, Links
+from airfare.protocol.zones.mail import RemoteMailbox
 from airfare.protocol.zones.messages import LEAD, Claim, Lead
 from airfare.protocol.zones.roll import Member, Roll
 
@@ -49,6 +50,7 @@ class _Tenure:
     usable: list[Permit] = field(default_factory=list)  # from the last that the contact has seen, each reserving less
     is_spent: bool = False  # the sender has stopped since, and one of the stamps is gone, so no permit can be used
     has_promised: bool = False  # a lead has passed on a permit, so the contact would pass on a renewed one
+    obstacle_since: int = 0  # the version of the first permit that has refused or preempted it, if it still is
 
     @property
     def inherited(self) -> int:
@@ -172,6 +174,7 @@ class Books:
         for tenure in record.tenures.values():
             self._permit(tenure, ruling, ruling.reserved if tenure is record.chief else 0)
         path.reserved, path.held = ruling.reserved, _held(record)
+        path.knows_its_obstacle = not record.chief or record.chief.lead.version >= record.chief.obstacle_since
 
     def _permit(self, tenure: _Tenure, ruling: Ruling, reserved: int) -> None:
         lead, old, record = tenure.lead, tenure.permit, tenure.entry.record
@@ -180,7 +183,11 @@ class Books:
         permit = Permit(lead.slot, lead.tenure, version, reserved, ruling.limit, ruling.allowed, *rest)
         permit = tenure.permit = replace(permit, at_once=min(ruling.at_once, reserved))
         tenure.usable = [*[each for each in tenure.usable if each.reserved > reserved], permit]
-        tenure.entry.member.mailbox.put(permit, _permit_urgency(old, permit, lead))
+        tenure.obstacle_since = (tenure.obstacle_since or version) if ruling.obstacle >= Obstacle.REFUSED else 0
+        mailbox = tenure.entry.member.mailbox
+        if tenure.obstacle_since == version and tenure.held and isinstance(mailbox, RemoteMailbox):
+            mailbox.goes_far = True
+        mailbox.put(permit, _permit_urgency(old, permit, lead))
 
     # Claims and tenures
 
@@ -281,10 +288,13 @@ class Books:
         chief.has_promised |= lead.promise > 0
         if not (path.takes_rulings or lead.standing or lead.obstacle):  # Its home has probably admitted it since.
             path.sending = max(path.sending, min(path.held, int(chief.has_promised)))
+        path.is_promised = chief.has_promised and not lead.standing
+        path.knows_its_obstacle = lead.version >= chief.obstacle_since
         path.allowed_elsewhere, path.tolls = lead.allowed, lead.tolls[: top - 1]
         path.obstacle_elsewhere = Obstacle.BROKEN if chief.is_spent else lead.obstacle
         path.rent = 0 if lead.rent == FREE else from_log_scale(lead.rent)
-        path.delay_s, path.explain = chief.entry.member.delay_s + lead.delay_ms / 1000, lead.explain
+        contact_s = chief.entry.member.delay_s
+        path.round_trip_s, path.delay_s, path.explain = 2 * contact_s, contact_s + lead.delay_ms / 1000, lead.explain
         self._allocator.set_path(path)
 
     def _review_leftovers(self, record: _Record, entries: list[_Entry]) -> None:

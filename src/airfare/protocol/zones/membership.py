@@ -206,10 +206,13 @@ class Membership:
             claimed.lead = lead
             if lead and flow.awaits_visited_zones and not claimed.stamp.needs_a_permit:
                 Alarm(self._clock, partial(self._transit.stop_awaiting_visited_zones, flow)).within(c.FLEETING_S)
-            if lead and self._remote and _decides_a_start(old, lead):
-                self._remote.goes_far = True
             if lead:
-                self.mailbox.put(lead, _lead_urgency(old, lead))
+                permit = claimed.stamp.permit
+                is_answer = permit is not None and permit.obstacle >= Obstacle.REFUSED and _answers_a_stop(old, lead)
+                if self._remote and (is_answer or _decides_a_start(old, lead)):
+                    self._remote.goes_far = True
+                urgency = _lead_urgency(old, lead)
+                self.mailbox.put(lead, max(urgency, Urgency.PROMPT) if is_answer else urgency)
             else:
                 self.mailbox.drop((LEAD, 0, claimed.claim.slot), Urgency.PROMPT)
 
@@ -299,10 +302,17 @@ def _is_unconstrained(permit: Permit | None) -> bool:
     return permit is not None and permit.allowed == MAX_LAYERS and permit.price == FREE
 
 
+def _answers_a_stop(old: Lead | None, new: Lead) -> bool:
+    """A steward that missed this news would preempt another stream in its place."""
+    return old is not None and old.promise > 0 and new.version != old.version
+
+
 def _decides_a_start(old: Lead | None, new: Lead) -> bool:
     """A steward that missed this news would preempt wrongly in a later fade."""
-    if old is None or old.standing is not Standing.APPLYING or not old.promise:
+    if old is None or old.standing is not Standing.APPLYING:
         return False
+    if not old.promise:
+        return new.promise > 0
     return new.standing >= Standing.ADMITTED or new.obstacle > max(old.obstacle, Obstacle.QUEUED)
 
 

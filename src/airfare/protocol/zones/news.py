@@ -107,7 +107,9 @@ def _dearest(groups: tuple[GroupStatus, ...]) -> tuple[GroupStatus, ...]:
 
 
 def _differs_much(old: LinkNews, new: LinkNews) -> bool:
-    if old.slot != new.slot or bool(old.groups) != bool(new.groups) or abs(old.load - new.load) >= c.LOAD_STEP:
+    if old.slot != new.slot or bool(old.groups) != bool(new.groups):
+        return True
+    if not old.load - c.LOAD_STEP < new.load < old.highest_load:
         return True
     base_changes = abs(old.base_load - new.base_load), abs(old.applying_load - new.applying_load)
     return max(base_changes) >= c.BASE_LOAD_STEP or max(old.price, new.price) > c.PRICE_RATIO * min(

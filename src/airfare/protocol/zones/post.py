@@ -27,6 +27,7 @@ class Post:
         self._peers, self._clock, self._routes, self._deliver = peers, peers.clock, routes, deliver
         self._return_routes: dict[int, Peer] = {}  # by session, the least recently used first
         self._flooded: dict[tuple[int, ...], None] = {}  # the letters that have come by flood lately
+        self._detoured = 0  # the session whose mail came last by a far flood, so that its answer needs one too
         self._may_flood_at = -math.inf  # a leaky bucket
 
     def send(self, letter: Letter) -> None:
@@ -41,7 +42,7 @@ class Post:
             lane = _hand_over(letter, peer)
             if is_urgent:
                 overdue = Alarm(self._clock, partial(self._flood_if_lost, letter, peer, lane.feed.head))
-                overdue.within(peer.timing.round_trip_s + c.FLOOD_AFTER_S if peer.alive else 0)
+                overdue.within(self._patience_s(letter, peer))
         elif is_urgent and not peer:
             self._begin_flood(letter, None)
 
@@ -58,11 +59,18 @@ class Post:
                 if len(self._return_routes) > c.MAX_RETURN_ROUTES:
                     del self._return_routes[next(iter(self._return_routes))]
             if self._deliver(letter):
+                self._detoured = letter.session if letter.is_flooded and letter.goes_far else self._detoured
                 continue
             if letter.is_flooded:
                 self._flood(letter, except_to=peer)
             else:
                 self.send(letter)
+
+    def _patience_s(self, letter: Letter, peer: Peer) -> float:
+        if letter.session == self._detoured and _must_cross(letter, peer):
+            self._detoured = 0
+            return 0
+        return peer.timing.round_trip_s + c.FLOOD_AFTER_S if peer.alive else 0
 
     def _flood_if_lost(self, letter: Letter, peer: Peer, position: int) -> None:
         if not peer.lane(Topic.MAIL).has_acknowledged(position):
@@ -83,7 +91,7 @@ class Post:
     def _flood(self, letter: Letter, except_to: Peer | None) -> None:
         """Floods are limited, because crowded air and busy processors cause the losses that set them off."""
         now = self._clock.now
-        would_do_harm = self._peers.pace.gap_s or self._peers.pace.is_in_crowded_air
+        would_do_harm = not letter.goes_far and (self._peers.pace.gap_s or self._peers.pace.is_in_crowded_air)
         if letter.hops_left and now >= self._may_flood_at and not would_do_harm:
             self._may_flood_at = max(self._may_flood_at, now - c.FLOOD_BURST * c.FLOOD_GAP_S) + c.FLOOD_GAP_S
             others = [peer for peer in self._peers if peer.reachable and peer is not except_to]
@@ -100,6 +108,7 @@ def _must_cross(letter: Letter, peer: Peer) -> bool:
 def _hand_over(letter: Letter, peer: Peer) -> Lane:
     lane = peer.lane(Topic.MAIL)
     lane.forget_acknowledged()
+    urgency = Urgency.URGENT if _must_cross(letter, peer) and not letter.is_flooded else letter.urgency
     slot = lane.feed.head % c.LETTERS_IN_FLIGHT
-    lane.feed.put(replace(letter, slot=slot, hops_left=letter.hops_left - 1), letter.urgency)
+    lane.feed.put(replace(letter, slot=slot, hops_left=letter.hops_left - 1), urgency)
     return lane

@@ -1,8 +1,10 @@
 """What a guard takes off its own link when no steward has dealt with a fall: upper layers first, and then streams."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable, Mapping
+from functools import lru_cache
 from itertools import groupby, pairwise
+from operator import itemgetter
 from typing import NamedTuple
 
 from airfare.protocol.flows.flow import Flow
@@ -20,16 +22,26 @@ def coming_layers(flow: Flow) -> int:
     return max(flow.layers, min(promised, flow.ask.allowed, flow.wish.want, len(flow.terms.rates)))
 
 
-def cheapest_cuts(flows: Collection[Flow], kbps: float) -> dict[Flow, int]:
+def cheapest_cuts(sent: Mapping[Flow, int], kbps: float) -> dict[Flow, int]:
     """Takes off the least valuable upper layers until they add up to `kbps`, and returns the layers that are left."""
-    upper = [(flow, number) for flow in flows for number in range(coming_layers(flow), 1, -1)]
+    upper = [
+        (worth, flow, layers_left, layer_kbps)
+        for flow, layers in sent.items()
+        for worth, layers_left, layer_kbps in _upper_layers(flow.terms.rates, flow.terms.slopes, layers)
+    ]
     left = {}
-    for flow, number in sorted(upper, key=lambda layer: max(layer[0].terms.slopes[layer[1] - 2 :])):
+    for _, flow, layers_left, layer_kbps in sorted(upper, key=itemgetter(0)):
         if kbps <= 0:
             break
-        kbps -= flow.terms.kbps(number) - flow.terms.kbps(number - 1)
-        left[flow] = number - 1
+        kbps -= layer_kbps
+        left[flow] = layers_left
     return left
+
+
+@lru_cache(4096)
+def _upper_layers(rates: tuple[int, ...], slopes: tuple[float, ...], layers: int) -> list[tuple[float, int, int]]:
+    """Returns, from the top down, what each is worth, the layers under it, and its kbps."""
+    return [(max(slopes[under - 1 :]), under, rates[under] - rates[under - 1]) for under in range(layers - 1, 0, -1)]
 
 
 def base_kbps(flows: Iterable[Flow]) -> float:

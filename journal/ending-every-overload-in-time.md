@@ -1,0 +1,84 @@
+# Ending every overload in time
+
+**The problem.** Six known wrong answers were overloads that outlasted 2 s, and a seventh had no mark. [Earlier rules](deadlines-for-cuts.md) had given every stream a deadline, but each left an exception where keeping it seemed too dear.
+The aim was one rule with no exception: **at a stream's last moment, whoever cannot be sure that the overload will end takes the cut that is sure to end it.** This page says what each exception really cost, and what is left.
+
+All figures are from the simulator, with one run for each seed. The towns have 150 relays and 75 streams, and are cut short at 70 s (seeds 1 and 2). Runs of nearly the same code differ by about 0.03 of picture there, and once by 0.09.
+
+## Pinning in every overload (W15)
+
+The exact rule had cost a town a tenth of its picture, and we had blamed real overloads.
+
+| variant, in town 2 | picture | switches a minute | pins | longest real overload, s |
+| --- | --- | --- | --- | --- |
+| as it was, with slight overloads exempt | 0.735 | 5.2 | 76 | 0.82 |
+| no pins at all | 0.738 | 5.8 | 0 | 0.81 |
+| the exact rule | 0.594 | 11.7 | 586 | 0.80 |
+| and a margin of 1.5 or 3 deviations | 0.572, 0.578 | 7.7, 7.9 | 353, 435 | 0.31, 0.16 |
+| the exact rule, with raises dated at their arrival | 0.720 | 10.1 | 308 | 0.96 |
+| and a margin of 1, 2 or **3** deviations | 0.633, 0.710, **0.729** | 7.0, 6.2, **5.0** | 221, 96, **111** | 0.86, 0.33, **0.16** |
+
+The fourth row gave the cause away: it had hundreds of pins and almost no overload. A steward dated a cut at its arrival, but a raise at once. So when it lifted a pin whose cut was still travelling, it counted those layers twice, saw an overload in the past, and pinned again.
+Dating both at their arrival won back the picture. That let a junior steward wait too long when a raise crossed a fall, so a raise now counts at once unless its own stream's cut is still on the way. The margin then won back the switches. It applies only where an overload would pin, and never in still air.
+
+We also tried dating cuts without the 0.05 s that they may be late by. A steward then saw moments at which a sinking group fitted, which it never did.
+
+## A guard's stale load
+
+A new sweep (`python -m tests.protocol.zones.falls`) found overloads of 2.08 s with no fault at all, in 2 of 120 meshes. The steward was three or four hops away, so only the guard could be in time.
+The guard took the fall for harmless, since it is told of its group's load only in steps of 0.06. The step for a rise now shrinks to 0.01 as the group fills, and the guard assumes the highest load that its news allows.
+It also no longer leaves a slight overload to the steward until the answer is overdue. It does so only for a wobble, through which the optimum is promised.
+
+## A lost report (W9)
+
+We first designed a lease: a far stream would keep its upper layers only while every busy rival is heard. Seven hops from a sender, that lease is 0.47 s long. It needs three heartbeats a second between all rivals in earshot, and each lost one would pin.
+We also weighed having the guard stop its own streams, which breaks the first promise. Neither was built, because [a review](which-wrong-answers-no-design-avoids.md) accepted a proof instead: the same datagrams can be lost by chance in steady air, where a cut misses the optimum.
+
+The proof covers only what no surviving copy could have prevented, and we wasted 0.3 s more than that. A lost change was sent again only after a round trip and the delay of its acknowledgement. An urgent one is now repeated every 0.1 s.
+
+| hops from the steward to the sender, with the report lost for 0.7 s | 5 | 6 | 7 |
+| --- | --- | --- | --- |
+| before, s | 2.15 | 2.31 | 2.49 |
+| now, s | 1.75 | 1.93 | 2.08 |
+
+## Stragglers (a dying steward, and W14)
+
+A stand-in needs six hops to learn of a rival that is three hops away, and three more to reach it. A copy of the books at each guard would save six of those, but would have to follow every start and every fade. We did not build it.
+The streams on the faded link can always make room, though. So a stream whose preemption will be late now counts first, and the lowest ranks that can be reached give way until it has stopped. In the known case a stream is off for 4 s, in place of an overload of 0.06 s too long. That is what putting the deadline before the rank means.
+
+| tried | result |
+| --- | --- |
+| The lowest rank gives way at its own last moment. | A far stream gave way needlessly, before the news that a stand-in had been quicker. It now waits until the nearest sufficient streams have no more time. |
+| Any stream whose contact does not answer is a straggler. | 19 tests had needless preemptions, since that stream's own steward had stopped it. Only starts are now. |
+
+For W14 we drew 200 runs, with ways round of four and nine hops, a crowded or slow relay, either rank higher, and the fade 0.3 to 1.5 s after the loss.
+
+| rule | late overloads |
+| --- | --- |
+| every relay passes on a start's fate | over 50 |
+| and preemptions and promises are flooded too, and a silent start is a straggler | 26 |
+| and floods begin after one round trip, and a straggler is dated from the fall | 6 |
+| **the same, but floods wait 0.2 s more, as before** | 12 |
+
+The quicker floods also began after an ordinary lost datagram, and each set off a search.
+All twelve have a way round of nine hops, and the fade at most 0.8 s after the loss. The news takes 0.6 s to be missed, and then has nine hops to go. **That stays wrong,** since flooding every such letter at once would be quicker. In a town that would about double the control traffic, by our estimate.
+
+## A starved home (W22)
+
+Pinning all 400 streams of a starved steward did end the overload in time, but the step took so long that all of them stalled. No rule that touches each stream can be enough, since the processor can be slower still.
+Senders already fall to their base layers when a heartbeat is late. So a home whose cuts are queueing now says that in its heartbeats, which costs the same for any number of streams.
+
+| 400 streams, on a sixtieth of a core | before | now |
+| --- | --- | --- |
+| a rival's link fades | an overload of 5 s | 1.2 s |
+| its own link fades | all streams stall | 1.2 s, and none stalls |
+| a link two hops on fades | not run | 1.2 s |
+| 100 streams must be preempted | not run | 2.2 s, and all stall |
+
+The second row also needed a guard that sorts its layers with fewer calls, and sends its cuts in slices. The first version ended the arrears too soon, since cuts that came in a quiet moment were queued as ordinary work.
+**The last row stays wrong.** A preemption names its stream, so the home must rank them all and tell each one. Senders that knew their ranks could be sent one threshold.
+
+## A paused relay on the eighth hop
+
+`fade-on-the-eighth-hop` pauses a relay for a second, just as the cut reaches it. The hop before it falls to the base layer once a probe is unanswered, 0.87 s after the last heartbeat. On eight hops of 180 ms it would have to do so after 0.49 s, which is at the first lost heartbeat.
+So this is the proved limit of a paused relay, by the same argument as for a lost report. `test_grace.py` now has the case and its bound.

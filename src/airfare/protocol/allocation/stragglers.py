@@ -1,0 +1,107 @@
+"""Ends an overload of base layers in time, although the stream that should stop cannot be told in time.
+
+Such a stream is a *straggler*. Its sender is too far away, or it is a start whose contact does not answer. The lowest
+ranks that can be reached then give way in its place, at the last moment, and only until the straggler has stopped.
+"""
+
+from collections.abc import Callable, Collection, Iterable
+from operator import attrgetter
+from typing import NamedTuple
+
+from airfare.protocol.allocation.books import Group, Path, Stream, paths_in
+from airfare.protocol.allocation.constants import ANSWER_PATIENCE_S, LAST_CUT_BY_S, STRAGGLER_S
+from airfare.protocol.constants import MAX_LOAD
+from airfare.protocol.wire import Standing
+
+
+class _Stop(NamedTuple):
+    began_at: float  # the overload for which it was ordered
+    ordered_at: float
+    arrives_at: float
+    is_of_a_start: bool
+
+
+class Stragglers:
+    def __init__(self, wake_by: Callable[[float], None]) -> None:
+        self._wake_by = wake_by
+        self._stops: dict[Stream, _Stop] = {}
+        self._substitutes: dict[Path, Group] = {}
+
+    def substitutes(
+        self, now: float, stopped: Collection[Path], began_at: Callable[[Path], float]
+    ) -> dict[Path, Group]:
+        """Returns the paths that must give way for any of those that are preempted or refused, each with its group."""
+        holding, earlier = [path for path in stopped if path.facts.held], self._stops
+        self._stops = {path.stream: earlier.get(path.stream) or _stop(now, path, began_at(path)) for path in holding}
+        stops = {path: self._stops[path.stream] for path in holding if _runs(path)}
+        late = {path: stop.began_at for path, stop in stops.items() if self._straggles(now, path, stop)}
+        chosen: dict[Path, Group] = {}
+        for group in {group: None for path in late for group in path.route.shares if group.load.held > MAX_LOAD}:
+            age_s = now - min([at for path, at in late.items() if group in path.route.shares])
+            running = [path for path in paths_in([group]) if path.kept or path in self._substitutes]
+            running = [path for path in running if not (path in stopped or path in chosen)]
+            chosen |= dict.fromkeys(self._make_room(now, age_s, group, running, late), group)
+        self._substitutes = chosen
+        return chosen
+
+    def _straggles(self, now: float, path: Path, stop: _Stop) -> bool:
+        """The silence of an older stream's contact shows nothing, since its own steward counts our streams too."""
+        facts = path.facts
+        if stop.is_of_a_start and not (facts.takes_rulings and facts.knows_its_obstacle):
+            if now >= (answer_due := stop.ordered_at + facts.round_trip_s + ANSWER_PATIENCE_S):
+                return True
+            self._wake_by(answer_due)
+        if is_too_far := max(now, stop.began_at + STRAGGLER_S) < stop.arrives_at:
+            self._wake_by(stop.arrives_at)
+        return is_too_far
+
+    def _make_room(
+        self, now: float, age_s: float, group: Group, running: list[Path], late: Collection[Path]
+    ) -> list[Path]:
+        """Returns nobody for as long as nearer streams could still make enough room, or if no streams can."""
+        airtimes = {path.stream: airtime for path in (*running, *late) if (airtime := _base_airtime(path, group))}
+        excess = sum(airtimes.values()) - MAX_LOAD
+
+        def enough_of(paths: Iterable[Path]) -> list[Path]:
+            taken: dict[Stream, Path] = {}
+            freed = 0.0
+            for path in paths:
+                if freed < excess and path.stream not in taken:
+                    freed, taken[path.stream] = freed + airtimes.get(path.stream, 0), path
+            return list(taken.values()) if freed >= excess else []
+
+        stopping = [path for path in running if path in self._substitutes]
+        in_reach = [path for path in running if _can_stop(path) and age_s + path.facts.delay_s <= STRAGGLER_S]
+        if any(self._stops[path.stream].is_of_a_start for path in late) and not enough_of(in_reach):
+            in_reach = list(filter(_can_stop, running))  # That start may never hear, so late is better than never.
+        nearest = enough_of(sorted(in_reach, key=lambda path: path.facts.delay_s))
+        if nearest and not stopping and (wait_s := LAST_CUT_BY_S - age_s - nearest[-1].facts.delay_s) > 1e-6:
+            self._wake_by(now + wait_s)
+            return []
+        return enough_of([*stopping, *sorted(in_reach, key=attrgetter("rank"), reverse=True)])
+
+
+def _stop(now: float, path: Path, began_at: float) -> _Stop:
+    """A start is refused before it sends, so the way to its home does not count."""
+    is_start = path.facts.standing is Standing.APPLYING
+    return _Stop(began_at, now, now if is_start or not path.facts.takes_rulings else now + path.facts.delay_s, is_start)
+
+
+def _runs(path: Path) -> bool:
+    """Whether its sender may be sending, and nothing else is known to stop it.
+
+    Another steward that has stopped it too may have been quicker, and makes room itself if it was not.
+    """
+    facts = path.facts
+    if facts.obstacle_elsewhere.stops_stream or not all(link.cost for link in path.route.links):
+        return False
+    is_led_elsewhere = not facts.takes_rulings and any(each.facts.takes_rulings for each in path.stream.paths)
+    return bool(facts.sending or facts.is_promised) and not is_led_elsewhere
+
+
+def _can_stop(path: Path) -> bool:
+    return path.facts.takes_rulings and path.facts.standing is Standing.ADMITTED
+
+
+def _base_airtime(path: Path, group: Group) -> float:
+    return path.curve.kbps[1] * path.route.shares.get(group, 0)
