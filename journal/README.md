@@ -50,6 +50,7 @@ older ones use older names, and their figures are of the commits that they name.
 | [no-guessed-base-layers](no-guessed-base-layers.md) | At what rate is an unknown segment booked? | At its own. |
 | [households-pay-prices](households-pay-prices.md) | Should a household have a stream? | No. A class in each direction, whose share follows measured use, has replaced it. |
 | [prices-between-relays](prices-between-relays.md) | How do households share air that several relays use? | Each radio keeps a price, and each path's sum goes back to the gate. One evening of five is worse than before. |
+| [counting-each-link](counting-each-link.md) | How quickly can a relay with several neighbours measure an overload? | In about a second, from a tap that counts each link. First floods and later tries still cost base packets. |
 | [room-for-households](room-for-households.md) | Why did films freeze beside a stream, and air idle under new downloads? | Upper layers now leave films and calls a fair share, and demands give notice of a download's descent. |
 | [a-stated-tree](a-stated-tree.md) | How does one gateway tell a tower's queue from a sector's? | By which households wait. |
 | [trying-the-new-gate](trying-the-new-gate.md) | What did the gate, the tree and their tools do for a new user? | Video gains in fades, and hardly when it is dry. It lists the faults that were found. |

@@ -29,8 +29,8 @@ class Bridge:
         self._steps = self._debt_bytes = self._unsent_bytes = self._heard_at = self._resumes_at = 0
         self._sent_bytes = self._arrived_bytes = self._queued_bytes = 0
         if is_only_link:
-            self._ends["a"].read_counts = lambda: Counts(self._sent_bytes, 0)
-            self._ends["b"].read_counts = lambda: Counts(0, self._arrived_bytes)
+            self._ends["a"].read_counts = lambda _: Counts(self._sent_bytes, 0)
+            self._ends["b"].read_counts = lambda _: Counts(0, self._arrived_bytes)
         self.run(5)
 
     @property

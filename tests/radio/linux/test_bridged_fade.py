@@ -3,10 +3,13 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
+from airfare.client import Client, Sender
 from airfare.model.stream import State
+from airfare_lab.packets.rooftop import API
 from tests.gate.test_fail_open import bridge
-from tests.radio.linux.roofs import LADDER, PATIENCE_S, at_the_top
+from tests.radio.linux.roofs import LADDER, PATIENCE_S, PORT, at_the_top, start, stream
 from tests.radio.linux.traffic import until
 
 pytestmark = pytest.mark.realtime
@@ -33,3 +36,50 @@ def test_a_fade_under_the_base_layer_is_measured_and_the_stream_preempted(roofs)
         assert seconds < 4
 
     roofs.play("a", story)
+
+
+@pytest.mark.parametrize(("home", "viewer"), ["ab", "ba"], ids=["from the hub", "to the hub"])
+def test_a_fade_behind_a_hubs_radio_preempts_only_its_own_stream(roofs, home, viewer):
+    """Each station has its own queue, and a heavier stream runs between the hub a and the station c."""
+    air = roofs.namespace()
+    air.run("ip link add air type bridge mcast_snooping 0", "ip link set air up")
+    for name in "abc":
+        roofs[name].namespace.join("wlan0", air, f"at-{name}")
+        roofs[name].add("wlan0", "channel = 36\nmbps = 20")
+        air.run(f"ip link set at-{name} master air")
+    for here, there in "ab", "ba", "ac", "ca":
+        roofs[here].namespace.run(f"ip route add {roofs[there].v4} via {roofs[there].v4} dev wlan0 onlink")
+    roofs.start()
+    others = roofs[home.replace("b", "c")], roofs[viewer.replace("b", "c")]
+
+    def fade():
+        if viewer == "b":
+            air.run("tc qdisc add dev at-b root tbf rate 400kbit burst 4500 limit 15000")
+            return
+        air.run("ip link add slow up type ifb", "tc qdisc add dev slow root tbf rate 400kbit burst 4500 limit 15000")
+        air.run("tc qdisc add dev at-b ingress")
+        air.run("tc filter add dev at-b ingress u32 match u32 0 0 action mirred egress redirect dev slow")
+
+    async def story(client):
+        async with Sender(client, "news") as sender:
+            await start(sender, stream("news", roofs[viewer].v4, LADDER[:1]))
+            news = roofs.traffic(roofs[home].namespace, roofs[viewer].namespace, roofs[viewer].v4)
+            beside = roofs.traffic(others[0].namespace, others[1].namespace, others[1].v4, PORT + 1)
+            with others[0].namespace.entered():
+                async with Client(API) as other, Sender(other, "heavy") as heavy:
+                    await start(heavy, replace(stream("heavy", others[1].v4), port=PORT + 1))
+                    plays = news.play(LADDER, lambda: sender.grant.kbps), beside.play(LADDER, lambda: heavy.grant.kbps)
+                    tasks = [asyncio.create_task(each) for each in plays]
+                    await asyncio.sleep(3)
+                    fade()
+                    before = news.sent[0]
+                    await until(lambda: sender.grant.state is State.PREEMPTED, "the preemption", 15)
+                    await asyncio.sleep(5)
+                    assert heavy.grant.state is State.ACTIVE
+                    for task in tasks:
+                        task.cancel()
+        seconds = (news.sent[0] - before) * 1200 / 125 / LADDER[0][0]
+        print(f"it ran for {seconds:.1f} s more")
+        assert seconds < 4
+
+    roofs.play(home, story)

@@ -33,7 +33,7 @@ class CapacityProbe(Struct, frozen=True, array_like=True):
 
 class Receipt(Struct, frozen=True, array_like=True):
     arrivals: tuple[tuple[int, int], ...]  # a nonce and its time in milliseconds, oldest first
-    received_bytes: int | None = None  # by its interface, as of the last of those, if that has only this link
+    received_bytes: int | None = None  # over this link, as of the last of those, if it can count them
 
 
 class Prober:
@@ -49,12 +49,13 @@ class Prober:
         self._delivered = self._lost = 0
         self._arrivals: deque[tuple[int, int]] = deque(maxlen=LISTED)
         self._witnesses, self._trains = Witnesses(), Trains()
-        self._delivery = Delivery()
+        self.delivery = Delivery()
+        self._counted_at = -math.inf  # While receipts have counts, those show an overflow, and no witness is needed.
         self._fell_silent = False  # since the last train. A deep fade can fill a queue that fast.
 
     def probe(self, now: float, nonce: int, counts: Counts | None = None) -> CapacityProbe:
         if counts:
-            self._delivery.note_probe(now, nonce, counts.sent)
+            self.delivery.note_probe(now, nonce, counts.sent)
         self.due = now + PROBE_S
         self._out[nonce] = now
         return CapacityProbe(nonce)
@@ -67,7 +68,11 @@ class Prober:
         if self._fell_silent or (wants_a_train and self._trains.is_due(now, is_thorough=is_thorough)):
             nonces = self._trains.send(now, new_nonce, is_thorough=is_thorough)
             self._fell_silent = False
-        elif self._witnesses.are_needed and len(self._witnesses.out) < GIVE_UP_S / PROBE_S:
+        elif (
+            self._witnesses.are_needed
+            and now > self._counted_at + GIVE_UP_S
+            and len(self._witnesses.out) < GIVE_UP_S / PROBE_S
+        ):
             nonces = [new_nonce()]
             self._witnesses.out[nonces[0]] = now
         return [CapacityProbe(nonce, bytes(PADDING_BYTES)) for nonce in nonces]
@@ -91,11 +96,8 @@ class Prober:
 
     def measure(self, now: float, receipt: Receipt) -> None:
         if receipt.arrivals and receipt.received_bytes is not None and self._transits:
-            nonce, arrived_ms = receipt.arrivals[-1]
-            self._delivery.note_arrival(now, nonce, arrived_ms / 1000, receipt.received_bytes, min(self._transits))
-
-    def delivered_kbps(self, now: float) -> float:
-        return self._delivery.kbps(now)
+            (nonce, arrived_ms), self._counted_at = receipt.arrivals[-1], now
+            self.delivery.note_arrival(now, nonce, arrived_ms / 1000, receipt.received_bytes, min(self._transits))
 
     def read(self, now: float) -> Reading:
         """Silence counts as a wait, but never as loss: the link may be cut, or its receipts held up on the way back."""

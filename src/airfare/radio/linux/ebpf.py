@@ -8,6 +8,7 @@ import errno
 import mmap
 import os
 import platform
+import socket
 import struct
 import sys
 from collections.abc import Sequence
@@ -16,8 +17,9 @@ from typing import NamedTuple, TypeAlias
 
 _SYSCALLS = {"x86_64": 321, "aarch64": 280, "riscv64": 280, "arm": 386, "i686": 357, "s390x": 351, "mips64": 5315}
 _SYSCALLS |= {"mips": 4355, "ppc64": 361}
-_CREATE_MAP, _UPDATE, _DELETE, _LOAD, _CREATE_LINK = 0, 2, 3, 5, 28
+_CREATE_MAP, _LOOK_UP, _UPDATE, _DELETE, _LOAD, _CREATE_LINK = 0, 1, 2, 3, 5, 28
 _ARRAY, _RECENT_HASH, _PREFIX_TRIE, _CLASSIFIER, _TCX_EGRESS = 2, 9, 11, 3, 47
+_SOCKET_FILTER, _ATTACH_BPF = 1, 50  # a kind of program, and a socket option
 _NO_PREALLOCATION, _MAPPABLE = 1, 1 << 10
 _LOG_BYTES = 1 << 16
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -117,11 +119,24 @@ def recent_hash(size: int, key_bytes: int, value_bytes: int) -> int:
     return _bpf(_CREATE_MAP, struct.pack("=5I", _RECENT_HASH, key_bytes, value_bytes, size, 0))
 
 
+def attach_to_socket(to: socket.socket, program: Sequence[Instruction | str]) -> None:
+    """The program returns how many bytes of each packet to keep. Raises OSError."""
+    fd = _load(_SOCKET_FILTER, program)
+    try:
+        to.setsockopt(socket.SOL_SOCKET, _ATTACH_BPF, fd)
+    finally:
+        os.close(fd)
+
+
 def load_classifier(program: Sequence[Instruction | str]) -> int:
+    return _load(_CLASSIFIER, program)
+
+
+def _load(kind: int, program: Sequence[Instruction | str]) -> int:
     """Returns its file descriptor. Raises OSError, with the verifier's last words if it has any."""
     code, terms, log = _buffer(_assemble(program)), _buffer(b""), ctypes.create_string_buffer(_LOG_BYTES)
     addresses = ctypes.addressof(code), ctypes.addressof(terms)
-    head = struct.pack("=IIQQ", _CLASSIFIER, len(code) // 8, *addresses)
+    head = struct.pack("=IIQQ", kind, len(code) // 8, *addresses)
     try:
         return _bpf(_LOAD, head)
     except OSError as refusal:
@@ -144,6 +159,24 @@ class SharedArray:
     def close(self) -> None:
         self.words.release()
         self._memory.close()
+        os.close(self.fd)
+
+
+class RecentMap:
+    """Maps keys to 64-bit words. When it is full, the kernel drops those that have been used least lately."""
+
+    def __init__(self, size: int, key_bytes: int) -> None:
+        self.fd = recent_hash(size, key_bytes, 8)
+
+    def get(self, key: bytes) -> int | None:
+        asked, value = _buffer(key), _buffer(bytes(8))
+        try:
+            _bpf(_LOOK_UP, struct.pack("=I4xQQQ", self.fd, ctypes.addressof(asked), ctypes.addressof(value), 0))
+        except FileNotFoundError:
+            return None
+        return int.from_bytes(value.raw, sys.byteorder)
+
+    def close(self) -> None:
         os.close(self.fd)
 
 

@@ -7,12 +7,14 @@ worst mix of neighbours that `shaping/tiers.py` allows. Where the kernel cannot 
 import asyncio
 import math
 from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
-from operator import add
+from operator import add, attrgetter
 
 from msgspec import Struct
 
 from airfare.protocol.ports import LinkUse
-from airfare.radio.fence import Bid, Load
+from airfare.radio.capacity.estimator import THROTTLES_S
+from airfare.radio.capacity.shown import YIELDING_S, Fenced, ShownSpeed
+from airfare.radio.fence import FIRST_WEIGHT, FULL, Bid, Fence, Load
 from airfare.radio.linux.datapath.receivers import Received
 from airfare.radio.linux.interface import Interface
 from airfare.radio.linux.shaping.carried import Carried
@@ -60,7 +62,8 @@ class Fences:
         while await self._has_mixes.wait():
             for interface, mix in list(self._mixes.items()):
                 macs = interface.absent_macs | interface.macs
-                tiers = {name: tier for name, tier in tiers_of(_links_of(interface)).items() if macs.get(name)}
+                speeds = _links_of(interface, attrgetter("settled_kbps"))
+                tiers = {name: tier for name, tier in tiers_of(speeds).items() if macs.get(name)}
                 received = await sent_kbps(interface.settings.name, {macs[name]: each for name, each in tiers.items()})
                 mix.kbps, mix.slower_kbps = (_by_neighbour(interface, by_mac) for by_mac in received)
                 mix.tiers = tiers if mix.kbps else {}
@@ -91,7 +94,8 @@ class Fences:
         """Moves the interface's fence. Returns how fast it may send, or None for no limit, and its tiers' ceilings."""
         links, fence = _links_of(interface), interface.fence
         fastest_kbps = links.get(OTHER_ROUTERS) or interface.fastest_kbps()
-        carried = [(each, links[name]) for name, each in self._carried.items() if name in links]
+        figures = _figures_of(interface)
+        carried = [(each, figures[name]) for name, each in self._carried.items() if name in figures]
         granted_kbps = sum(each.granted_kbps for each, _ in carried)
         sent = self._sent(interface, granted_kbps)
         load = Load(
@@ -100,8 +104,9 @@ class Fences:
             borrowers=sum(each.borrowers for each, _ in carried),
             is_fragile=any(each.fragile for each, _ in carried),
         )
-        fence.step(now, load, list(self._bids_around(now, interface)) if links else ())
+        fence.step(now, load, bids := list(self._bids_around(now, interface)) if links else [])
         interface.neighbourhood.discovery.announce(fence.bid)
+        interface.neighbourhood.fenced = _fenced(fence, load, bids, is_paced=interface.settings.pace)
         unmeasured = interface.unmeasured()
         if fence.spare is None or not interface.settings.pace or unmeasured >= links.keys():
             self._mixes.pop(interface, None)
@@ -163,7 +168,21 @@ def _tiers(mix: _Mix, links: Mapping[str, float], sent: _Sent, airtime: float) -
     return tiers
 
 
-def _links_of(interface: Interface) -> Mapping[str, float]:
+def _fenced(fence: Fence, load: Load, heard: Sequence[Bid], *, is_paced: bool) -> Fenced | None:
+    if fence.spare is None or fence.bid is None:
+        return None
+    has_downloads = any(each.weight >= FIRST_WEIGHT for each in (fence.bid, *heard))
+    return Fenced(load.other >= FULL * fence.spare, has_downloads * (YIELDING_S if is_paced else THROTTLES_S))
+
+
+def _links_of(interface: Interface, speed: Callable[[ShownSpeed], float] = attrgetter("kbps")) -> Mapping[str, float]:
+    """The speeds by which traffic with no grant is paced."""
+    links, shown = _figures_of(interface), interface.neighbourhood.shown
+    slower = {name: speed(each) for name, each in shown.items() if speed(each) < links.get(name, 0)}
+    return {**links, **slower} if slower else links
+
+
+def _figures_of(interface: Interface) -> Mapping[str, float]:
     """A router whose relay has never been heard has no name, so it is taken to have the capacity file's best figure."""
     links, pace_kbps = interface.radio_kbps, interface.pace_kbps() or 0
     if links and interface.absent_kbps:
