@@ -3,18 +3,33 @@
 from collections import deque
 from collections.abc import Callable, Sequence
 from operator import attrgetter
+from typing import TypeGuard
 
 from airfare.protocol.encoding import encode
 from airfare.protocol.ledger.constants import (
     BUCKET_ROWS,
     CATCH_UP_PAGES,
+    FETCH_CHECK_S,
     MAX_KEPT_EPOCH,
     MAX_LEARNED,
     STEP_FACTS,
     WANTED_ROWS,
     WINDOW,
 )
-from airfare.protocol.ledger.facts import GONE, PANELS, Bucket, Fact, Gone, Panel, Replica, Row, RowBucket, digest_of
+from airfare.protocol.ledger.facts import (
+    GONE,
+    PANELS,
+    Bucket,
+    Fact,
+    Gone,
+    Panel,
+    Replica,
+    Row,
+    RowBucket,
+    digest_of,
+    places_in,
+)
+from airfare.protocol.ledger.fetches import Fetches
 from airfare.protocol.ledger.pipe import CaughtUp, Facts, Held, Hello, Listing, Pipe, Sent, Wanted, batches
 from airfare.protocol.ledger.streams import Streams
 from airfare.protocol.transport.feed import Urgency
@@ -23,20 +38,17 @@ from airfare.protocol.transport.peer import Peer
 
 
 class Conversation:
-    def __init__(
-        self, peer: Peer, own_epoch: int, book: Streams, fetched: set[RowBucket], resume: Callable[[], None]
-    ) -> None:
-        """All conversations share `fetched`, the buckets that one has asked for whole. `resume` must call `read`."""
-        self._fetched = fetched
+    def __init__(self, peer: Peer, own_epoch: int, book: Streams, fetches: Fetches, resume: Callable[[], None]) -> None:
+        """`resume` must call `read`."""
         self.peer, self._book, self._facts = peer, book, book.facts
         self.replica: Replica | None = None  # until the home has learned all that it has
         self.is_failing = False
         self.gets_all = False  # whether it has been sent every fact so far
         self.gets_news = False  # the same, but for committed rows that its catch-up has yet to reach
         self._held: Held | None = None
-        self._unread: list[RowBucket] = []  # the listed buckets in which it may have rows that the home lacks
-        self._put_off: list[RowBucket] = []  # the same, but another neighbour is probably about to send them
-        self._wanted: deque[int] = deque()  # the number of rows in each unanswered `Wanted`
+        self._unread: list[RowBucket] = []  # the buckets in which it may have rows that the home lacks
+        self._put_off: list[RowBucket] = []  # the same, but another neighbour is about to send them
+        self._fetches = fetches
         # What it is known to have, or to have been sent.
         self._digests: dict[Bucket, int] = {}
         self._gone: dict[int, tuple[Gone, ...]] = {}
@@ -46,6 +58,7 @@ class Conversation:
         self._caught_up: frozenset[int] = frozenset()  # the panels of which it has been told so
         self._sent: deque[tuple[int, int, bool]] = deque()  # how many pages make it hold each position, and if wholly
         self._pipe = Pipe(peer, own_epoch, Topic.LEDGER, Topic.COPY, resume)
+        self._own_buckets = set(self._facts.digests)  # at the `Hello`
         self._pipe.send([encode(Hello(self._facts.digests))])
 
     @property
@@ -71,13 +84,14 @@ class Conversation:
                 self._listed[message.bucket] = message.digests
             elif isinstance(message, Held) and self._held is None:
                 self._held, self._digests = message, message.digests
-                self._unread = list(self._listed)
-            elif isinstance(message, Sent) and self._wanted:
-                self._wanted.popleft()
+                self._unread = [bucket for bucket in message.digests if self._may_lack_rows_of(bucket)]
+            elif isinstance(message, Sent):
+                self._fetches.on_sent()
         if pipe.received // (WINDOW // 4) > windows:
             pipe.confirm(pipe.received)
         self._ask_for_rows()
-        if self._held and not (self.replica or self._unread or self._put_off or self._wanted or pipe.is_broken):
+        is_read = not (self._unread or self._put_off or self._fetches.rows or pipe.is_broken)
+        if self._held and is_read and not self.replica:
             self.replica = Replica(self.peer.name, self._held.copy)
             book.on_report(self.replica, self._held.current)
         progress = pipe.progress
@@ -85,26 +99,35 @@ class Conversation:
         while self.replica and self._sent and self._sent[0][0] <= progress.pages:
             book.on_held(self.replica, *self._sent.popleft()[1:])
 
+    def _may_lack_rows_of(self, bucket: Bucket) -> TypeGuard[RowBucket]:
+        """A neighbour lists every bucket that differs from the `Hello`, but for those of which the home had no row."""
+        return isinstance(bucket, tuple) and (bucket in self._listed or bucket not in self._own_buckets)
+
     def _ask_for_rows(self) -> None:
-        """An empty disk gets most rows only once, since each neighbour is first asked for what no other has been."""
-        facts, work = self._facts, 0
-        while (self._unread and sum(self._wanted) < WANTED_ROWS) or (self._put_off and not self._wanted):
+        """A bucket that another neighbour is sending is put off, and afterwards it seldom differs."""
+        facts, fetches, work = self._facts, self._fetches, 0
+        if not self._unread:
+            self._unread, self._put_off = self._put_off, []
+        while self._unread and fetches.rows < WANTED_ROWS:
             if self._pipe.must_pause(work):
                 self._pipe.resume_soon()
                 return
-            is_first_look, bucket = bool(self._unread), (self._unread or self._put_off).pop()
-            if facts.digests.get(bucket) == self._digests.get(bucket):
+            if facts.digests.get(bucket := self._unread.pop()) == self._digests.get(bucket):
                 continue
-            if is_first_look and bucket not in facts.digests:
-                if bucket in self._fetched:
-                    self._put_off.append(bucket)
-                    continue
-                self._fetched.add(bucket)
-            run, differing = bucket[0], self._listed[bucket].items() - facts.row_digests(bucket).items()
-            if places := sorted(place for place, _ in differing if not facts.is_gone((run, place))):
-                self._pipe.send([encode(Wanted(run, places))])
-                self._wanted.append(len(places))
+            if fetches.is_coming(bucket):
+                self._put_off.append(bucket)
+                continue
+            if places := [place for place in self._places_to_read(bucket) if not facts.is_gone((bucket[0], place))]:
+                self._pipe.send([encode(Wanted(bucket[0], places))])
+                fetches.add(bucket, len(places))
             work += BUCKET_ROWS
+        if self._put_off:
+            self._pipe.resume_soon(FETCH_CHECK_S)
+
+    def _places_to_read(self, bucket: RowBucket) -> Sequence[int]:
+        if bucket not in self._listed:
+            return places_in(bucket)
+        return sorted(place for place, _ in self._listed[bucket].items() - self._facts.row_digests(bucket).items())
 
     # To the neighbour
 
