@@ -1,7 +1,7 @@
 """A home's side of its conversation with one run of one neighbour. `pipe` describes the messages."""
 
-from collections import deque
-from collections.abc import Callable, Sequence
+from collections import ChainMap, deque
+from collections.abc import Callable, Collection, Iterable, Sequence
 from operator import attrgetter
 from typing import TypeGuard
 
@@ -29,7 +29,7 @@ from airfare.protocol.ledger.facts import (
     digest_of,
     places_in,
 )
-from airfare.protocol.ledger.fetches import Fetches
+from airfare.protocol.ledger.fetches import Content, Fetches
 from airfare.protocol.ledger.pipe import CaughtUp, Facts, Held, Hello, Listing, Pipe, Sent, Wanted, batches
 from airfare.protocol.ledger.streams import Streams
 from airfare.protocol.transport.feed import Urgency
@@ -38,8 +38,10 @@ from airfare.protocol.transport.peer import Peer
 
 
 class Conversation:
-    def __init__(self, peer: Peer, own_epoch: int, book: Streams, fetches: Fetches, resume: Callable[[], None]) -> None:
-        """`resume` must call `read`."""
+    def __init__(
+        self, peer: Peer, own_epoch: int, book: Streams, fellows: "Collection[Conversation]", resume: Callable[[], None]
+    ) -> None:
+        """`fellows` is a view of all the home's conversations. `resume` must call `read`."""
         self.peer, self._book, self._facts = peer, book, book.facts
         self.replica: Replica | None = None  # until the home has learned all that it has
         self.is_failing = False
@@ -47,14 +49,14 @@ class Conversation:
         self.gets_news = False  # the same, but for committed rows that its catch-up has yet to reach
         self._held: Held | None = None
         self._unread: list[RowBucket] = []  # the buckets in which it may have rows that the home lacks
-        self._put_off: list[RowBucket] = []  # the same, but another neighbour is about to send them
-        self._fetches = fetches
+        self._put_off: list[RowBucket] = []  # the same, but they have been asked for
+        self._fellows, self._fetches = fellows, Fetches(peer.clock)
         # What it is known to have, or to have been sent.
         self._digests: dict[Bucket, int] = {}
         self._gone: dict[int, tuple[Gone, ...]] = {}
         self._listed: dict[RowBucket, dict[int, int]] = {}  # the digests of its rows, in the buckets that differed
         self._changes = self._facts.changes  # in its other buckets, it has the first so many changes to the home's copy
-        self._later_changes: dict[RowBucket, int] = {}  # or these, in the buckets that a catch-up has since sent
+        self._later_changes: dict[RowBucket, int] = {}  # or these, in the buckets that it has had in full since
         self._caught_up: frozenset[int] = frozenset()  # the panels of which it has been told so
         self._sent: deque[tuple[int, int, bool]] = deque()  # how many pages make it hold each position, and if wholly
         self._pipe = Pipe(peer, own_epoch, Topic.LEDGER, Topic.COPY, resume)
@@ -80,6 +82,8 @@ class Conversation:
                 pipe.is_broken = _epoch_of(message) > max(MAX_KEPT_EPOCH, book.epoch)
                 if not pipe.is_broken:
                     book.learn(message)
+                if isinstance(message, Row):
+                    self._fetches.on_row(message)
             elif isinstance(message, Listing) and self._held is None:
                 self._listed[message.bucket] = message.digests
             elif isinstance(message, Held) and self._held is None:
@@ -104,30 +108,47 @@ class Conversation:
         return isinstance(bucket, tuple) and (bucket in self._listed or bucket not in self._own_buckets)
 
     def _ask_for_rows(self) -> None:
-        """A bucket that another neighbour is sending is put off, and afterwards it seldom differs."""
-        facts, fetches, work = self._facts, self._fetches, 0
+        """A bucket is put off while any neighbour is sending the same rows. Those of a whole bucket then list it."""
         if not self._unread:
             self._unread, self._put_off = self._put_off, []
-        while self._unread and fetches.rows < WANTED_ROWS:
-            if self._pipe.must_pause(work):
-                self._pipe.resume_soon()
-                return
-            if facts.digests.get(bucket := self._unread.pop()) == self._digests.get(bucket):
-                continue
-            if fetches.is_coming(bucket):
-                self._put_off.append(bucket)
-                continue
-            if places := [place for place in self._places_to_read(bucket) if not facts.is_gone((bucket[0], place))]:
-                self._pipe.send([encode(Wanted(bucket[0], places))])
-                fetches.add(bucket, len(places))
-            work += BUCKET_ROWS
+        if self._unread and self._fetches.rows < WANTED_ROWS:
+            self._look_at_unread_buckets([each._fetches for each in self._fellows])
         if self._put_off:
             self._pipe.resume_soon(FETCH_CHECK_S)
 
-    def _places_to_read(self, bucket: RowBucket) -> Sequence[int]:
-        if bucket not in self._listed:
-            return places_in(bucket)
-        return sorted(place for place, _ in self._listed[bucket].items() - self._facts.row_digests(bucket).items())
+    def _look_at_unread_buckets(self, fetches: list[Fetches]) -> None:
+        facts, work = self._facts, 0
+        coming, listings = (
+            {each for one in fetches for each in one.coming()},
+            ChainMap(*(one.listings for one in fetches)),
+        )
+        while self._unread and self._fetches.rows < WANTED_ROWS:
+            if self._pipe.must_pause(work):
+                self._pipe.resume_soon()
+                return
+            bucket = self._unread.pop()
+            content = bucket, self._digests[bucket]
+            if facts.digests.get(bucket) == self._digests[bucket]:
+                self._listed.pop(bucket, None)
+                self._later_changes[bucket] = facts.changes
+            elif content in listings:
+                self._listed[bucket] = listings[content]
+            elif content in coming:
+                self._put_off.append(bucket)
+            else:
+                self._fetch(content)
+                work += BUCKET_ROWS
+
+    def _fetch(self, content: Content) -> None:
+        bucket, facts = content[0], self._facts
+        places: Iterable[int] = places_in(bucket)
+        if (listed := self._listed.get(bucket)) is not None:
+            places = sorted(place for place, _ in listed.items() - facts.row_digests(bucket).items())
+        if wanted := [place for place in places if not facts.is_gone((bucket[0], place))]:
+            self._pipe.send([encode(Wanted(bucket[0], wanted))])
+            self._fetches.add(content, len(wanted), is_whole=listed is None)
+            if listed is None:
+                self._put_off.append(bucket)
 
     # To the neighbour
 
@@ -158,7 +179,7 @@ class Conversation:
             news += rows
             work += BUCKET_ROWS if is_listed else 1 + len(rows)
         self.gets_all = self.gets_news = True
-        self._listed, self._later_changes = {}, {}
+        self._listed, self._later_changes, self._fetches.listings = {}, {}, {}
         self._send_last(list(batches(news)) or [encode(Facts([]))], read)
 
     def send_panels(self) -> None:
