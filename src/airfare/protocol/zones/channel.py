@@ -266,7 +266,8 @@ class Channel:
         self._eligible_since = math.inf if is_outranked else min(self._eligible_since, self._clock.now)
         if self.neighbourhood.partners and not (is_outranked or self._office):
             due = self._eligible_since + (c.TAKEOVER_S if best and not self._awaits_its_streams else self._election_s())
-            if best and self._transit.peers.pace.is_behind:  # It has no time for the work that another is doing.
+            pace = self._transit.peers.pace
+            if best and (pace.is_behind or pace.is_overworked):  # It has no time for the work that another is doing.
                 due = max(due, self._clock.now + self._host.rng.uniform(c.TAKEOVER_S, c.LATEST_TAKEOVER_S))
             if self._clock.now >= due or (best and self._must_reunite(best)):
                 self._office = self._host.take_office(self.number, self._host.seniority)
