@@ -1,7 +1,7 @@
 """A home's side of its conversation with one run of one neighbour. `pipe` describes the messages."""
 
-from collections import ChainMap, deque
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections import deque
+from collections.abc import Callable, Collection, Sequence
 from operator import attrgetter
 from typing import TypeGuard
 
@@ -26,10 +26,9 @@ from airfare.protocol.ledger.facts import (
     Replica,
     Row,
     RowBucket,
-    digest_of,
     places_in,
 )
-from airfare.protocol.ledger.fetches import Content, Fetches
+from airfare.protocol.ledger.fetches import Fetches, Matches
 from airfare.protocol.ledger.pipe import CaughtUp, Facts, Held, Hello, Listing, Pipe, Sent, Wanted, batches
 from airfare.protocol.ledger.streams import Streams
 from airfare.protocol.transport.feed import Urgency
@@ -48,13 +47,14 @@ class Conversation:
         self.gets_all = False  # whether it has been sent every fact so far
         self.gets_news = False  # the same, but for committed rows that its catch-up has yet to reach
         self._held: Held | None = None
+        self._listed: dict[RowBucket, dict[int, int]] = {}  # the digests of its rows, until they have been compared
         self._unread: list[RowBucket] = []  # the buckets in which it may have rows that the home lacks
-        self._put_off: list[RowBucket] = []  # the same, but they have been asked for
-        self._fellows, self._fetches = fellows, Fetches(peer.clock)
+        self._put_off: list[RowBucket] = []  # the same, but another neighbour has been asked for those
+        self._fellows, self._fetches = fellows, Fetches(peer.clock, book.facts)
         # What it is known to have, or to have been sent.
         self._digests: dict[Bucket, int] = {}
         self._gone: dict[int, tuple[Gone, ...]] = {}
-        self._listed: dict[RowBucket, dict[int, int]] = {}  # the digests of its rows, in the buckets that differed
+        self._matches: dict[RowBucket, Matches] = {}  # in the buckets that differed
         self._changes = self._facts.changes  # in its other buckets, it has the first so many changes to the home's copy
         self._later_changes: dict[RowBucket, int] = {}  # or these, in the buckets that it has had in full since
         self._caught_up: frozenset[int] = frozenset()  # the panels of which it has been told so
@@ -83,7 +83,7 @@ class Conversation:
                 if not pipe.is_broken:
                     book.learn(message)
                 if isinstance(message, Row):
-                    self._fetches.on_row(message)
+                    self._fetches.on_learned(message)
             elif isinstance(message, Listing) and self._held is None:
                 self._listed[message.bucket] = message.digests
             elif isinstance(message, Held) and self._held is None:
@@ -108,7 +108,7 @@ class Conversation:
         return isinstance(bucket, tuple) and (bucket in self._listed or bucket not in self._own_buckets)
 
     def _ask_for_rows(self) -> None:
-        """A bucket is put off while any neighbour is sending the same rows. Those of a whole bucket then list it."""
+        """A bucket is put off while any neighbour is sending the same rows."""
         if not self._unread:
             self._unread, self._put_off = self._put_off, []
         if self._unread and self._fetches.rows < WANTED_ROWS:
@@ -117,38 +117,35 @@ class Conversation:
             self._pipe.resume_soon(FETCH_CHECK_S)
 
     def _look_at_unread_buckets(self, fetches: list[Fetches]) -> None:
-        facts, work = self._facts, 0
-        coming, listings = (
-            {each for one in fetches for each in one.coming()},
-            ChainMap(*(one.listings for one in fetches)),
-        )
+        facts, work, coming = self._facts, 0, {content for each in fetches for content in each.coming()}
         while self._unread and self._fetches.rows < WANTED_ROWS:
             if self._pipe.must_pause(work):
                 self._pipe.resume_soon()
                 return
             bucket = self._unread.pop()
-            content = bucket, self._digests[bucket]
-            if facts.digests.get(bucket) == self._digests[bucket]:
-                self._listed.pop(bucket, None)
+            if facts.digests.get(bucket) == (digest := self._digests[bucket]):
                 self._later_changes[bucket] = facts.changes
-            elif content in listings:
-                self._listed[bucket] = listings[content]
-            elif content in coming:
+            elif (bucket, digest) in coming:
                 self._put_off.append(bucket)
+                continue
+            elif learned := [each.learned[bucket, digest] for each in fetches if (bucket, digest) in each.learned]:
+                self._matches[bucket] = learned[0]
             else:
-                self._fetch(content)
+                self._fetch(bucket)
                 work += BUCKET_ROWS
+            self._listed.pop(bucket, None)
 
-    def _fetch(self, content: Content) -> None:
-        bucket, facts = content[0], self._facts
-        places: Iterable[int] = places_in(bucket)
-        if (listed := self._listed.get(bucket)) is not None:
-            places = sorted(place for place, _ in listed.items() - facts.row_digests(bucket).items())
-        if wanted := [place for place in places if not facts.is_gone((bucket[0], place))]:
-            self._pipe.send([encode(Wanted(bucket[0], wanted))])
-            self._fetches.add(content, len(wanted), is_whole=listed is None)
-            if listed is None:
-                self._put_off.append(bucket)
+    def _fetch(self, bucket: RowBucket) -> None:
+        facts, run, content = self._facts, bucket[0], (bucket, self._digests[bucket])
+        listed = self._listed.get(bucket)
+        same = listed.items() & facts.row_digests(bucket).items() if listed else ()
+        matches = self._matches[bucket] = {place: facts.changed_at[run, place] for place, _ in same}
+        places = places_in(bucket) if listed is None else listed
+        if wanted := [place for place in places if not (place in matches or facts.is_gone((run, place)))]:
+            self._pipe.send([encode(Wanted(run, wanted))])
+            self._fetches.add(content, len(wanted), matches)
+        else:
+            self._fetches.learned[content] = matches
 
     # To the neighbour
 
@@ -175,11 +172,10 @@ class Conversation:
             if self._pipe.must_pause(work):
                 self._send_share(news)
                 return
-            is_listed, rows = bucket in self._listed, self._take_rows(bucket)
-            news += rows
-            work += BUCKET_ROWS if is_listed else 1 + len(rows)
+            news += (rows := self._take_rows(bucket))
+            work += 1 + len(rows)
         self.gets_all = self.gets_news = True
-        self._listed, self._later_changes, self._fetches.listings = {}, {}, {}
+        self._matches, self._later_changes, self._fetches.learned = {}, {}, {}
         self._send_last(list(batches(news)) or [encode(Facts([]))], read)
 
     def send_panels(self) -> None:
@@ -227,8 +223,8 @@ class Conversation:
     def _take_rows(self, bucket: RowBucket) -> list[Row]:
         """Returns the rows of a bucket that it may lack, and counts them as sent."""
         facts, rows = self._facts, self._facts.rows_in(bucket)
-        if (listed := self._listed.pop(bucket, None)) is not None:
-            rows = [row for row in rows if listed.get(row.id[1]) != digest_of(row)]
+        if (matches := self._matches.pop(bucket, None)) is not None:
+            rows = [row for row in rows if matches.get(row.id[1]) != facts.changed_at[row.id]]
         elif bucket in self._digests:
             changes = self._later_changes.get(bucket, self._changes)
             rows = [row for row in rows if facts.changed_at[row.id] > changes]

@@ -5,45 +5,45 @@ from typing import NamedTuple, TypeAlias
 
 from airfare.protocol.clock import Clock
 from airfare.protocol.ledger.constants import FETCH_PATIENCE_S
-from airfare.protocol.ledger.facts import Row, RowBucket, digest_of
+from airfare.protocol.ledger.facts import Copy, Row, RowBucket
 
 Content: TypeAlias = tuple[RowBucket, int]
 """A bucket and a neighbour's digest of it. Neighbours with the same digest have the same rows there."""
+Matches: TypeAlias = dict[int, int]
+"""The places of a bucket at which a neighbour has the home's row, each with that row's `changed_at`."""
 
 
 class _Request(NamedTuple):
     content: Content
     rows: int
-    digests: dict[int, int] | None  # of the rows that have come, by their places, if it asks for the whole bucket
+    matches: Matches
 
 
 class Fetches:
     """What a home has asked one neighbour for."""
 
-    def __init__(self, clock: Clock) -> None:
+    def __init__(self, clock: Clock, facts: Copy) -> None:
         self.rows = 0  # the most that are on their way
-        self.listings: dict[Content, dict[int, int]] = {}  # of the whole buckets that have come
-        self._clock = clock
+        self.learned: dict[Content, Matches] = {}  # the home has all the rows of these
+        self._clock, self._facts = clock, facts
         self._unanswered: deque[_Request] = deque()
         self._moved_at = clock.awake
 
-    def add(self, content: Content, rows: int, *, is_whole: bool) -> None:
+    def add(self, content: Content, rows: int, matches: Matches) -> None:
         if not self._unanswered:
             self._moved_at = self._clock.awake
-        self._unanswered.append(_Request(content, rows, {} if is_whole else None))
+        self._unanswered.append(_Request(content, rows, matches))
         self.rows += rows
 
-    def on_row(self, row: Row) -> None:
-        if self._unanswered and (digests := self._unanswered[0].digests) is not None:
-            digests[row.id[1]] = digest_of(row)
+    def on_learned(self, row: Row) -> None:
+        if self._unanswered and self._facts.rows.get(row.id) == row:
+            self._unanswered[0].matches[row.id[1]] = self._facts.changed_at[row.id]
 
     def on_sent(self) -> None:
         """Takes in that the oldest request has been answered."""
         if self._unanswered:
-            content, rows, digests = self._unanswered.popleft()
+            content, rows, self.learned[content] = self._unanswered.popleft()
             self.rows, self._moved_at = self.rows - rows, self._clock.awake
-            if digests is not None:
-                self.listings[content] = digests
 
     def coming(self) -> list[Content]:
         """Returns what it has been asked for, unless it has stopped answering."""
