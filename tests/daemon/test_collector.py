@@ -110,6 +110,7 @@ def test_a_large_heap_that_keeps_making_old_garbage_stays_bounded_with_no_long_c
 
     monkeypatch.setattr(collector, "WORK_S", -1)  # So each turn of the loop takes one step.
     monkeypatch.setattr(collector, "REST_S", 0)
+    monkeypatch.setattr(collector, "RECOVERY_S", 0)
     monkeypatch.setattr(collector, "GROWTH", 1)  # The test runner's own heap may be of any size.
     monkeypatch.setattr(collector, "collect_in_steps", lambda _: collect_in_steps([in_use]))  # likewise
     usual, in_use = gc.get_threshold(), []

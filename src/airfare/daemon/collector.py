@@ -25,7 +25,7 @@ YOUNG_OBJECTS = 5000  # most objects of a request are gone before so many more h
 NEVER = 10**9
 GROWTH = 1.15  # of the heap, from its smallest size since the last collection
 HURRIED_GROWTH = 1.5  # of the heap, during a collection
-RECOVERY_S = 30  # After a start, the heap grows because streams come back, so no collection hurries for this long.
+RECOVERY_S = 30  # After a start, the heap grows because streams come back, so a large one is left alone for this long.
 SMALL_HEAP_BLOCKS = 100_000  # beyond those at the start. That is 400 streams, and 0.3 s on a small board
 STEP_OBJECTS = 200
 BATCH_OBJECTS = 5000  # suspects in one collection, unless a single group has more
@@ -61,29 +61,29 @@ def collecting_by_growth() -> Iterator[None]:
 
 
 async def _collect_when_grown(has_allocated: asyncio.Event, first_blocks: int) -> None:
-    least_blocks, hurries_from = first_blocks, time.monotonic() + RECOVERY_S
+    least_blocks, recovers_until = first_blocks, time.monotonic() + RECOVERY_S
     while True:
         await has_allocated.wait()
         has_allocated.clear()
         blocks = sys.getallocatedblocks()
         least_blocks = min(least_blocks, blocks)
-        if blocks < least_blocks * GROWTH:
+        is_small = blocks < first_blocks + SMALL_HEAP_BLOCKS
+        if blocks < least_blocks * GROWTH or not (is_small or time.monotonic() > recovers_until):
             continue
-        if blocks < first_blocks + SMALL_HEAP_BLOCKS:
+        if is_small:
             gc.collect()
         else:
             steps = collect_in_steps([sys.modules, *asyncio.all_tasks()])
-            await _take_slowly(steps, blocks * HURRIED_GROWTH, hurries_from)
+            await _take_slowly(steps, blocks * HURRIED_GROWTH)
         least_blocks = min(blocks, sys.getallocatedblocks())  # What was made meanwhile has not been looked at.
 
 
-async def _take_slowly(steps: Steps, most_blocks: float, hurries_from: float) -> None:
+async def _take_slowly(steps: Steps, most_blocks: float) -> None:
     """Once the heap has outgrown `most_blocks`, it only lets the relay have its turn, so that it keeps up."""
     rest_at = time.monotonic() + WORK_S
     for _ in steps:
         if time.monotonic() > rest_at:
-            hurries = time.monotonic() > hurries_from and sys.getallocatedblocks() >= most_blocks
-            await asyncio.sleep(0 if hurries else REST_S)
+            await asyncio.sleep(0 if sys.getallocatedblocks() >= most_blocks else REST_S)
             rest_at = time.monotonic() + WORK_S
 
 
