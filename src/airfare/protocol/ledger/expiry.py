@@ -25,11 +25,12 @@ class Expiry:
 
     def review(self, name: str, now: float) -> None:
         for row in self._book.rows_named(name):
-            if row.is_dormant != (row.id in self.dormant) or not self._book.is_over(row):
+            is_dormant, is_over = row.is_dormant, self._book.is_over(row)
+            if is_dormant != (row.id in self.dormant) or not is_over:
                 self._drop(row.id)
-            if self._book.is_over(row) and self._ending.get(row.id, (None,))[0] != (ended_at := self._date_of(row)):
+            if is_over and self._ending.get(row.id, (None,))[0] != (ended_at := self._date_of(row)):
                 age_s = self._book.uptime - ended_at if row.ended_at and not row.is_live else 0
-                self._plan(row, now - age_s + (c.DORMANT_S if row.is_dormant else c.REMEMBER_S))
+                self._plan(row, now - age_s + (c.DORMANT_S if is_dormant else c.REMEMBER_S))
 
     def sweep(self, now: float) -> float:
         """Forgets what is due, and returns the time for the next call.

@@ -33,8 +33,8 @@ class Notary:
             receipt = _decode(data) if any(hmac.compare_digest(mac, _mac(key, data)) for key in self._keys) else None
         except (ValueError, DecodeError):
             return None
-        names = (receipt.row.name, receipt.row.former_name, receipt.row.name_aside) if receipt else ()
-        return receipt if stream in names else None
+        row = receipt and receipt.row
+        return receipt if row and (stream in (row.name, row.former_name) or stream == row.name_aside) else None
 
 
 def _mac(key: bytes, data: bytes) -> bytes:

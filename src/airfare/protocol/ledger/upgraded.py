@@ -39,8 +39,8 @@ class UpgradedBook(Book):
         return self._latest_claimant(name) if self._fates.forgotten else super().owner(name)
 
     def rows_named(self, name: str) -> list[Row]:
-        rows = super().rows_named(name)
-        return [row for row in rows if row.id[0] != IMPORTED or row.id[1] not in self._fates.forgotten]
+        rows, forgotten = super().rows_named(name), self._fates.forgotten
+        return [row for row in rows if row.id[0] != IMPORTED or row.id[1] not in forgotten] if forgotten else rows
 
     def settle(self, most: float = math.inf) -> bool:
         if self._fates.forgotten and IMPORTED in self.committed:
