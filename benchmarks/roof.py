@@ -177,6 +177,9 @@ class BusyHub:
         await enforcer.open()
         await asyncio.Event().wait()
 
+    def previewed(self, survey: Survey) -> bool:
+        return False
+
     def surveyed(self, survey: Survey) -> None: ...
 
     def received(self, datagrams: Sequence[bytes]) -> None: ...

@@ -41,6 +41,9 @@ class Station:
             self._thread.start()
         self._opening = asyncio.run_coroutine_threadsafe(self._radio.open(self), self._loop)
 
+    def previewed(self, survey):
+        return False
+
     def surveyed(self, survey):
         self.surveys.append(survey)
 
