@@ -10,7 +10,7 @@ from airfare.protocol.ledger import Ledger
 from airfare.protocol.ports import Survey
 from airfare.protocol.transport.feed import Change, Urgency
 from airfare.protocol.transport.lane import Lane
-from airfare.protocol.transport.message import Pulse, Topic
+from airfare.protocol.transport.message import Pulse, Stake, Topic
 from airfare.protocol.transport.peer import Peer, TransportListener
 from airfare.protocol.transport.peers import Peers
 
@@ -36,6 +36,12 @@ class Preview(TransportListener):
 
     def is_waiting_for(self, peer: Peer) -> bool:
         return True
+
+    def stake(self) -> Stake:
+        return Stake()
+
+    def stream_sources(self) -> set[Peer | None]:
+        return set()
 
     def pulse_for(self, peer: Peer) -> tuple[Pulse, Urgency]:
         raise AssertionError("it has no streams")
