@@ -5,8 +5,11 @@ start gets only the airtime that the seats leave. It therefore never evicts a st
 stream that is about to resume.
 
 Every steward orders its queue in the same way, so two starts cannot each keep what the other waits for. A start that
-waits in another zone takes no room here, because it would block others with airtime that it cannot use. When it
-comes back, it does not displace a start that is under way, since the news would unsettle every zone on both paths.
+waits in another zone takes no room that a ready one could use. Two rules save rounds of news between the zones:
+
+- A start that loses its turn is not turned down while its home may have every reservation, as long as it fits. Its
+  reservation is only withdrawn, which stops it unless it is complete.
+- The starts of a backlog share the room that is left over while they wait elsewhere, and so need only that last zone.
 """
 
 import math
@@ -18,7 +21,6 @@ from airfare.protocol.allocation.books import NOTHING, Group, Link, Path, Route,
 from airfare.protocol.allocation.commit import by_group, overlap
 from airfare.protocol.allocation.constants import (
     ADMIT_LIMIT,
-    LONG_WAIT_S,
     QUEUE_S,
     REFUSE_LIMIT,
     RESUME_LIMIT,
@@ -27,7 +29,7 @@ from airfare.protocol.allocation.constants import (
     VACATED_S,
 )
 from airfare.protocol.allocation.facts import Clearance, LinkFacts
-from airfare.protocol.constants import MAX_LOAD
+from airfare.protocol.constants import ANSWER_S, MAX_LOAD
 from airfare.protocol.wire import Obstacle, Standing
 from airfare.protocol.worker import breathe
 
@@ -40,6 +42,13 @@ def is_contested(group: Group) -> bool:
 def has_a_queue(group: Group) -> bool:
     """Whether enough starts wait to fill it with base layers."""
     return group.load.coming > 0 and group.load.certain + group.load.applying > ADMIT_LIMIT
+
+
+def is_in_a_backlog(path: Path) -> bool:
+    """Whether it is a start that set out late, and has rivals. Its upper layers would only have to be cut for those."""
+    facts = path.facts
+    is_late = bool(facts.terms.waited_s) and not facts.standing
+    return is_late and (bool(facts.obstacle_elsewhere) or any(map(is_contested, path.route.shares)))
 
 
 class Queue:
@@ -55,7 +64,7 @@ class Queue:
         self._now, self._contested, self._clearance, self._is_current = now, contested, clearance, is_current
         self._ahead: dict[Group, float] = defaultdict(float)  # the base load of the starts that have been let through
         self._holding: dict[Group, float] = defaultdict(float)  # of the others that may yet be admitted
-        self._behind: dict[Group, float] = defaultdict(float)  # of later ones that are under way
+        self._held: dict[Group, float] = {}  # of all that hold a reservation
         self._uncleared_since: dict[Route, float] = {}  # A start has waited as long as those ahead of it on its route.
 
     @cached_property
@@ -73,18 +82,14 @@ class Queue:
             if path.facts.held:
                 for group, airtime in needs[path].items():
                     self._holding[group] += airtime
-        under_way = {path for path in queue if _is_under_way(path, self._now) and self._judge_one(path, needs[path])}
-        self._behind, self._ahead = self._ahead, defaultdict(float)
+        self._held = dict(self._holding)
         for path in queue:
-            if path not in under_way:
-                self._judge_one(path, needs[path])
-                continue
-            for group, airtime in needs[path].items():
-                self._ahead[group] += airtime
-                self._behind[group] -= airtime
+            self._judge_one(path, needs[path])
+        for path in queue:
+            if self._may_reserve_early(path, needs[path]):
+                path.has_turn = self._take_turn(path, needs[path])
 
-    def _judge_one(self, path: Path, need: dict[Group, float]) -> bool:
-        """Returns whether it has been let through, with or without a turn."""
+    def _judge_one(self, path: Path, need: dict[Group, float]) -> None:
         breathe()
         path.obstacle, path.blocked_in = self._obstacle(path, need) if path.asks else (Obstacle.NONE, None)
         is_ready = path.asks and (path.facts.is_whole or path.facts.held > 0) and not path.facts.obstacle_elsewhere
@@ -92,7 +97,24 @@ class Queue:
         path.has_turn = is_next and self._take_turn(path, need)
         if is_next and not path.has_turn and _may_use_an_old_permit(path):
             path.obstacle = Obstacle.QUEUED  # Only an obstacle keeps its home from admitting it.
-        return is_next
+        if path.obstacle is Obstacle.QUEUED and self._may_finish(path, need):
+            path.obstacle = Obstacle.NONE
+
+    def _may_finish(self, path: Path, need: dict[Group, float]) -> bool:
+        """Whether its home may be about to admit it, and it fits beside the seats and all other starts that may."""
+        facts = path.facts
+        may_be_complete = facts.is_promised and facts.held > 0 and facts.terms.may_be_turned_down
+        fits = (self._taken(path, group) + self._held[group] <= MAX_LOAD for group in need)
+        return may_be_complete and path.uncleared_since == math.inf and all(fits)
+
+    def _may_reserve_early(self, path: Path, need: dict[Group, float]) -> bool:
+        """A burst of fresh starts is worked off sooner without that. See journal/quicker-queues.md."""
+        facts = path.facts
+        is_of_a_backlog = bool(facts.terms.waited_s) and self._now < path.asked_at + ANSWER_S
+        if not (is_of_a_backlog and facts.obstacle_elsewhere is Obstacle.QUEUED and path.asks and facts.is_whole):
+            return False
+        verdicts = (self._verdict(path, group, airtime) for group, airtime in need.items())
+        return not path.obstacle and path.uncleared_since == math.inf and not any(verdicts)
 
     def _need(self, path: Path) -> dict[Group, float]:
         """Returns the airtime of its base layer. A stream that moves, or is revised, needs only what it adds."""
@@ -197,8 +219,7 @@ class Queue:
         for group, airtime in need.items():
             self._ahead[group] += airtime
             self._holding[group] -= airtime if path.facts.held else 0
-        others = self._ahead, self._holding, self._behind
-        loads = (self._taken(path, group) + sum(each[group] for each in others) for group in need)
+        loads = (self._taken(path, group) + self._ahead[group] + self._holding[group] for group in need)
         is_moving = path.facts.reserved > 0 and not path.facts.terms.may_be_turned_down
         return is_moving or all(load <= MAX_LOAD for load in loads)
 
@@ -208,16 +229,6 @@ class Queue:
         own = [link for link in path.route.links if link.kbps and not counted[link].certain and counted[link].seats]
         own_load = sum([counted[link].seats / link.kbps for link in own if group in link.groups])
         return group.load.seats - own_load - self._spare_seats(group)
-
-
-def _is_under_way(path: Path, now: float) -> bool:
-    """Whether a start that has waited long holds a reservation here, and no zone has an obstacle for it.
-
-    A burst of fresh starts is worked off sooner in its plain order. See journal/a-queue-ordered-by-route.md.
-    """
-    facts = path.facts
-    has_waited = bool(facts.terms.waited_s) or now >= path.asked_at + LONG_WAIT_S
-    return has_waited and facts.held > 0 and not path.obstacle and not facts.obstacle_elsewhere
 
 
 def _may_use_an_old_permit(path: Path) -> bool:

@@ -237,7 +237,9 @@ class Allocator:
         before = {
             path: (path.obstacle, path.has_turn)
             for path in self._starts
-            if path.scouts or not (path.has_turn and path.facts.reserved and contested.isdisjoint(path.route.shares))
+            if path.scouts
+            or path.facts.obstacle_elsewhere
+            or not (path.has_turn and path.facts.reserved and contested.isdisjoint(path.route.shares))
         }
         admission.Queue(now, contested, self._clearance, self._listener.is_current).judge(before)
         for path in before.keys() & self._preempted.keys():
@@ -425,7 +427,7 @@ class Allocator:
         goal = path.goal
         least = min(max(path.kept, 1), goal)
         is_free = pressed.isdisjoint(path.route.shares) and self._queued_for.isdisjoint(path.route.shares)
-        most = goal if is_free else least
+        most = goal if is_free and not admission.is_in_a_backlog(path) else least
         clearance = self._clearance(path, commit.clearance_for(path, path.target))
         for layers in (most, least) if most > least else (least,):
             may_reserve = layers > path.facts.reserved and commit.may_reserve(path, layers, clearance, held)

@@ -287,7 +287,7 @@ class Path:
         if self.obstacle or not self.asks or not (facts.is_whole or facts.sending or facts.reserved):
             return False
         if facts.standing is Standing.APPLYING:
-            return self.has_turn and not facts.obstacle_elsewhere
+            return self.has_turn and facts.obstacle_elsewhere <= Obstacle.QUEUED
         return facts.obstacle_elsewhere < Obstacle.PREEMPTED
 
     @property
