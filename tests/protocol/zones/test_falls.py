@@ -11,6 +11,16 @@ def test_a_guard_allows_for_a_load_that_has_risen_since_its_far_stewards_last_ne
     assert not broken(seed, trouble)
 
 
+@pytest.mark.parametrize("trouble", ["none", "pause"])
+def test_no_stream_gives_way_at_a_far_steward_for_one_that_a_stand_in_has_stopped_in_time(trouble):
+    assert not broken(7022, trouble)
+
+
+@pytest.mark.parametrize("seed", [7067, 7072])
+def test_an_overload_ends_in_time_although_the_steward_dies_with_a_late_preemption_on_its_way(seed):
+    assert "overload" not in broken(seed, "death")
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("trouble", ["none", "death", "second fall"])
 @pytest.mark.parametrize("seed", range(12))

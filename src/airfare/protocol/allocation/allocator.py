@@ -281,11 +281,8 @@ class Allocator:
         self._aim(resumed + stopped)
 
     def _substitutes(self, now: float) -> dict[Path, Group]:
-        def began_at(path: Path) -> float:
-            return min([self._overloads.earliest_start(now, group) for group in path.route.shares], default=now)
-
         refused = {path: None for path in self._starts if path.obstacle >= Obstacle.REFUSED}
-        return self._stragglers.substitutes(now, self._preempted | refused, began_at)
+        return self._stragglers.substitutes(now, self._preempted | refused, self._overloads.inherited_fall_at)
 
     def _heard_at(self, link: LinkFacts) -> float:
         """A preemption waits for a time or for this guard's next letter, and neither causes a plan by itself."""

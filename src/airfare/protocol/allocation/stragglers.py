@@ -4,20 +4,28 @@ Such a stream is a *straggler*. Its sender is too far away, or it is a start who
 ranks that can be reached then give way in its place, at the last moment, and only until the straggler has stopped.
 """
 
+import math
 from collections.abc import Callable, Collection, Iterable
-from operator import attrgetter
-from typing import NamedTuple
+from dataclasses import dataclass
+from operator import attrgetter, itemgetter
 
-from airfare.protocol.allocation.books import Group, Path, Stream, paths_in
-from airfare.protocol.allocation.constants import ANSWER_PATIENCE_S, LAST_CUT_BY_S, STRAGGLER_S
-from airfare.protocol.constants import MAX_LOAD
-from airfare.protocol.wire import Standing
+from airfare.protocol.allocation.books import Group, Link, Path, Stream, paths_in
+from airfare.protocol.allocation.constants import (
+    ANSWER_PATIENCE_S,
+    FIRST_CUT_BY_S,
+    LAST_CUT_BY_S,
+    OTHER_WAY_S,
+    STRAGGLER_S,
+)
+from airfare.protocol.constants import MAX_LOAD, REACTION_S, SURVEY_S
+from airfare.protocol.wire import Obstacle, Standing
 
 
-class _Stop(NamedTuple):
-    began_at: float  # the overload for which it was ordered
+@dataclass(slots=True)
+class _Stop:
+    began_at: float  # the fall for which it was ordered
     ordered_at: float
-    arrives_at: float
+    arrives_at: float  # or minus infinity, if it is not for this steward to make up for its way to the sender
     is_of_a_start: bool
 
 
@@ -27,13 +35,14 @@ class Stragglers:
         self._stops: dict[Stream, _Stop] = {}
         self._substitutes: dict[Path, Group] = {}
 
-    def substitutes(
-        self, now: float, stopped: Collection[Path], began_at: Callable[[Path], float]
-    ) -> dict[Path, Group]:
+    def substitutes(self, now: float, stopped: Collection[Path], inherited_fall_at: float) -> dict[Path, Group]:
         """Returns the paths that must give way for any of those that are preempted or refused, each with its group."""
         holding, earlier = [path for path in stopped if path.facts.held], self._stops
-        self._stops = {path.stream: earlier.get(path.stream) or _stop(now, path, began_at(path)) for path in holding}
-        stops = {path: self._stops[path.stream] for path in holding if _runs(path)}
+        self._stops = {path.stream: earlier[path.stream] for path in holding if path.stream in earlier}
+        for path in holding:
+            if path.stream not in self._stops and (path.facts.takes_rulings or not path.facts.standing):
+                self._stops[path.stream] = _stop(now, path, inherited_fall_at)
+        stops = {path: self._stops[path.stream] for path in holding if path.stream in self._stops and _runs(path)}
         late = {path: stop.began_at for path, stop in stops.items() if self._straggles(now, path, stop)}
         chosen: dict[Path, Group] = {}
         for group in {group: None for path in late for group in path.route.shares if group.load.held > MAX_LOAD}:
@@ -47,7 +56,9 @@ class Stragglers:
     def _straggles(self, now: float, path: Path, stop: _Stop) -> bool:
         """The silence of an older stream's contact shows nothing, since its own steward counts our streams too."""
         facts = path.facts
-        if stop.is_of_a_start and not (facts.takes_rulings and facts.knows_its_obstacle):
+        if facts.obstacle_elsewhere is Obstacle.PREEMPTED:  # That ruling has passed the contact already.
+            stop.arrives_at = min(stop.arrives_at, now + facts.delay_s - facts.round_trip_s)
+        elif stop.is_of_a_start and not (facts.takes_rulings and facts.knows_its_obstacle):
             if now >= (answer_due := stop.ordered_at + facts.round_trip_s + ANSWER_PATIENCE_S):
                 return True
             self._wake_by(answer_due)
@@ -81,19 +92,34 @@ class Stragglers:
         return enough_of([*stopping, *sorted(in_reach, key=attrgetter("rank"), reverse=True)])
 
 
-def _stop(now: float, path: Path, began_at: float) -> _Stop:
-    """A start is refused before it sends, so the way to its home does not count."""
-    is_start = path.facts.standing is Standing.APPLYING
-    return _Stop(began_at, now, now if is_start or not path.facts.takes_rulings else now + path.facts.delay_s, is_start)
+def _stop(now: float, path: Path, inherited_fall_at: float) -> _Stop:
+    """Dates a stop by the latest deep fall, or else the latest fall. A start is refused before it sends.
+
+    A guard stands in for a steward that its streams do not cross. It is then the quicker, and the one to make room.
+    A near sender that is stopped late has waited for other news, and another stream's stop would be no surer.
+    """
+    facts, links = path.facts, [link for group in path.route.shares for link in group.links]
+    falls = [(link.readings.dropped_at, link) for link in links if link.readings.dropped_at > now - REACTION_S]
+    falls = falls or [(link.changed_at, link) for link in links if now - REACTION_S < link.changed_at <= now]
+    fell_at, fallen = max(falls, key=itemgetter(0), default=(now, None))
+    is_nearest = fallen is not None and (fallen.facts.lag_s <= SURVEY_S or not _has_exposed_streams(fallen))
+    if inherited_fall_at > now - REACTION_S:
+        is_new = any(at > inherited_fall_at + OTHER_WAY_S and link.readings.dropped_at == at for at, link in falls)
+        fell_at, is_nearest = (fell_at, is_nearest) if is_new else (inherited_fall_at, True)
+    is_ours = (
+        is_nearest and facts.delay_s > REACTION_S - FIRST_CUT_BY_S and facts.standing and not facts.obstacle_elsewhere
+    )
+    return _Stop(fell_at, now, now + facts.delay_s if is_ours else -math.inf, not facts.standing)
+
+
+def _has_exposed_streams(link: Link) -> bool:
+    return any(path.facts.round_trip_s for path in link.paths)
 
 
 def _runs(path: Path) -> bool:
-    """Whether its sender may be sending, and nothing else is known to stop it.
-
-    Another steward that has stopped it too may have been quicker, and makes room itself if it was not.
-    """
+    """Whether its sender may be sending, and no break is known to stop it."""
     facts = path.facts
-    if facts.obstacle_elsewhere.stops_stream or not all(link.cost for link in path.route.links):
+    if facts.obstacle_elsewhere is Obstacle.BROKEN or not all(link.cost for link in path.route.links):
         return False
     is_led_elsewhere = not facts.takes_rulings and any(each.facts.takes_rulings for each in path.stream.paths)
     return bool(facts.sending or facts.is_promised) and not is_led_elsewhere
