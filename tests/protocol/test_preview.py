@@ -1,45 +1,20 @@
 """A relay that has lost its disk fetches its ledger while its radio looks around, and decides nothing meanwhile."""
 
-import math
-
 import pytest
-from msgspec.structs import replace
 
 from airfare.model.stream import Result, Show, State
 from airfare.protocol.ports import Send
-from airfare.protocol.relay import Relay
 from airfare.protocol.transport.message import Delta, Topic
 from airfare.protocol.zones.messages import Memory
 from airfare.radio.neighbourhood import SETTLE_S
 from airfare_lab.audit import check
 from airfare_lab.simulator import Simulation
+from airfare_lab.simulator.hazards import Hazards
 from tests.protocol.gateways import HUBS, ROOFS, off, remember_stops, valley
 from tests.protocol.meshes import ask, chain, link, mesh, message_in, replies, start
 
 BACK_AT = 21
-
-
-class SettlingRelay(Relay):
-    """With an empty disk, it gets only previews for as long as a Linux radio looks around."""
-
-    unseen = frozenset()  # the neighbours that its previews lack
-    _settles_at, _held = None, None
-
-    def survey(self, now, survey):
-        self._settles_at = self._settles_at or now + SETTLE_S
-        if not self.wants_previews or now >= self._settles_at:
-            super().survey(now, survey)
-            return
-        self._held = survey
-        links = {name: each for name, each in survey.links.items() if name not in self.unseen}
-        self.preview(now, replace(survey, links=links))
-
-    def poll(self, now):
-        if self.wants_previews and self._held and now >= self._settles_at:
-            self.survey(now, self._held)
-        outputs = super().poll(now)
-        self.deadline = min(self.deadline, self._settles_at if self.wants_previews and self._held else math.inf)
-        return outputs
+SETTLING = Hazards(settle_s=SETTLE_S)
 
 
 def topics_sent_by(simulation, name):
@@ -55,7 +30,7 @@ def topics_sent_by(simulation, name):
 
 def test_a_gateway_has_its_ledger_before_its_first_survey_and_has_only_read_it():
     starts = [start(8, "g" + roof, f"s{n}") for n, roof in enumerate(ROOFS)]
-    simulation = Simulation(valley(*starts, *off("g", 15, BACK_AT, "empty"), duration_s=26), make_relay=SettlingRelay)
+    simulation = Simulation(valley(*starts, *off("g", 15, BACK_AT, "empty"), duration_s=26), SETTLING)
     remember_stops(simulation, 1000)
     simulation.run_until(BACK_AT - 0.1)
     topics, before = topics_sent_by(simulation, "g"), [dict(simulation.hosts[hub].disk.saved) for hub in HUBS]
@@ -72,13 +47,19 @@ def test_a_gateway_has_its_ledger_before_its_first_survey_and_has_only_read_it()
     assert {simulation.grant(each.stream).state for each in starts} == {State.ACTIVE}
 
 
-def test_no_name_is_denied_on_what_a_preview_has_shown(monkeypatch):
+def test_no_name_is_denied_on_what_a_preview_has_shown():
     """Its previews lack one of its two replicas."""
-    monkeypatch.setattr(SettlingRelay, "unseen", frozenset("b"))
     links = [link("ab"), link("ac", channel=2)]
-    simulation = Simulation(mesh(links, start(2, "ab"), *off("a", 15, BACK_AT, "empty")), make_relay=SettlingRelay)
+    simulation = Simulation(mesh(links, start(2, "ab"), *off("a", 15, BACK_AT, "empty")), SETTLING)
+    simulation.hosts["a"].hidden_at_restarts = frozenset("b")
     simulation.run_until(BACK_AT + 1)
-    assert ask(simulation, "a", Show("s"), Show("never")).result is Result.UNAVAILABLE
+    answers = []
+    for name in "s", "never":
+        simulation.hosts["a"].ask(Show(name), answers.append)
+    simulation.run_until(BACK_AT + SETTLE_S - 0.01)
+    assert not answers
+    simulation.hosts["a"].discover(but=frozenset())
+    simulation.run_until(BACK_AT + SETTLE_S + 0.1)
     assert [ask(simulation, "a", Show(name)).result for name in ("s", "never")] == [Result.OK, Result.UNKNOWN]
 
 
@@ -87,7 +68,7 @@ def test_no_start_takes_the_seats_that_a_relay_has_forgotten_with_its_disk(lost)
     """The links have room for one stream."""
     events = start(1, "ac", "old"), *off(lost, 15, 15.5, "empty"), start(18.1, "bc", "new")
     scenario = mesh([*chain("abc", 1.2), link("ax", channel=2), link("by", channel=3)], *events)
-    simulation = Simulation(scenario, make_relay=SettlingRelay)
+    simulation = Simulation(scenario, SETTLING)
     lines = simulation.finish()
     assert [reply.result for reply in replies(lines)] == [Result.OK, Result.REFUSED]
     assert simulation.grant("old").state is State.ACTIVE

@@ -231,6 +231,8 @@ def _draw_hazards(rng: Random, climate: Climate, scenario: Scenario, timetable: 
     kept = rng.choice([0, 0.5])  # a missing sync shows only if every copy of the write is lost
     hazards = Hazards(tuple(losses), tuple(disks), tuple(jumps), power_cuts, overhearing, replayed, processors, kept)
     reboots = power_cuts and scenario.seed >= FIRST_FRESH_SEED
+    if scenario.seed >= FIRST_FRESH_SEED:
+        hazards = replace(hazards, settle_s=Random(f"{scenario.seed}/settling").choice([0, 0.5, 1]))
     return replace(hazards, reboots=reboots, backups=Random(f"{scenario.seed}/backups").random() < 0.5)
 
 

@@ -92,6 +92,9 @@ class Hazards(Struct, frozen=True):
     # Gains a test of the wait that tells a reboot from a clone. Off because a real reboot takes so long that neighbours
     # have missed the relay, and do not wait. Chaos turns it on. See journal/slow-relays-and-second-boxes.md.
     reboots: bool = False  # every restart is on a new boot of the kernel, however quick
+    # Gains a test of a relay that fetches its ledger while its radio looks around. It is 0 because the audit counts the
+    # promised times from the restart. Chaos sets a short one. See journal/a-gateway-that-recovers-in-time.md.
+    settle_s: float = 0.0  # for which a relay that has lost its disk gets only previews
 
 
 NO_HAZARDS = Hazards()
