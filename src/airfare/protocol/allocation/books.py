@@ -5,7 +5,7 @@ from __future__ import annotations
 import math
 from collections.abc import Callable, Iterable
 from enum import IntEnum
-from functools import partial
+from functools import cached_property, partial
 from itertools import takewhile
 from operator import add, sub
 from typing import NamedTuple
@@ -184,25 +184,21 @@ class Group:
 class Route:
     """The paths that cross the same links of the zone share their airtime for each kbps, and their price."""
 
-    __slots__ = ("_shares", "links", "price", "quoted", "users")
-
     def __init__(self, links: tuple[Link, ...]) -> None:
         self.links, self.users = links, 0
         self.price = self.quoted = 0.0  # in utility per kbps. Senders are told the second, which moves in steps
-        self._shares: dict[Group, float] | None = None
 
-    @property
+    @cached_property
     def shares(self) -> dict[Group, float]:
         """The airtime that one kbps takes in each of its groups."""
-        if self._shares is None:
-            shares = self._shares = {}
-            for link in self.links:
-                for group in link.groups:
-                    shares[group] = shares.get(group, 0) + link.cost
-        return self._shares
+        shares: dict[Group, float] = {}
+        for link in self.links:
+            for group in link.groups:
+                shares[group] = shares.get(group, 0) + link.cost
+        return shares
 
     def forget_shares(self) -> None:
-        self._shares = None
+        vars(self).pop("shares", None)
 
 
 class Path:

@@ -8,7 +8,7 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass
 
-from airfare.protocol.allocation.books import Group, Path
+from airfare.protocol.allocation.books import Group, Path, Route
 from airfare.protocol.allocation.constants import UPPER_STEP_SHARE
 from airfare.protocol.ports import FENCES_MOVE_S, STEP_SHARE
 
@@ -47,7 +47,7 @@ class Leeway:
         for layers in range(reserved, had, -1) if self._is_open else ():
             if self._fits(path, kbps[layers] - kbps[had], STEP_SHARE if layers == 1 else UPPER_STEP_SHARE):
                 self._steps.append(step := _Step(path, layers, kbps[layers] - kbps[had]))
-                _add(self._airtime_taken(), step)
+                _add(self._airtime_taken(), path.route, step.kbps)
                 return layers
         return had
 
@@ -58,11 +58,14 @@ class Leeway:
     def _airtime_taken(self) -> defaultdict[Group, float]:
         if self._taken is None:
             self._taken = defaultdict(float)
+            by_route: defaultdict[Route, float] = defaultdict(float)
             for step in self._steps:
-                _add(self._taken, step)
+                by_route[step.path.route] += step.kbps
+            for route, kbps in by_route.items():
+                _add(self._taken, route, kbps)
         return self._taken
 
 
-def _add(taken: defaultdict[Group, float], step: _Step) -> None:
-    for group, share in step.path.route.shares.items():
-        taken[group] += step.kbps * share
+def _add(taken: defaultdict[Group, float], route: Route, kbps: float) -> None:
+    for group, share in route.shares.items():
+        taken[group] += kbps * share
