@@ -40,6 +40,8 @@ older ones use older names, and their figures are of the commits that they name.
 | [successors](successors.md) | Must a viewer wait for a dead replica? | No. A new stream at the base layer exceeds no cap. |
 | [redirecting-every-start](redirecting-every-start.md) | How is a late start told from a new one? | By a number, which a redirect gives it. |
 | [revising-a-stream](revising-a-stream.md) | How does a stream change its ladder? | In place, judged as a start is. |
+| [where-the-time-goes](where-the-time-goes.md) | Where does the time of a full-size evening go? | Mostly to waits: for fences, batches and elections. A dense town's return is the hard case. |
+| [rises-without-a-wait](rises-without-a-wait.md) | Must every rise wait a second for fences? | No. A steward spends a tenth of each group at once, which gains 1 to 2 points of picture. |
 | [a-rooftops-rules-in-the-lab](a-rooftops-rules-in-the-lab.md) | What do a rooftop's rules cost? | About a point of picture, and a second for each start. |
 | [cutting-at-once](cutting-at-once.md) | What may wait in an overload? | No cut. The deadline comes before the exact rank. |
 | [ranks-without-wall-clocks](ranks-without-wall-clocks.md) | What ranks starts? | A time that the mesh shares. |

@@ -1,13 +1,73 @@
 # Where the time goes in a busy evening
 
-## The question
+## The questions
 
-This was written before any machine was borrowed.
+Each was written before the machines for it were borrowed.
 
-With 1,000 real relays and 3,000 streams, how much of each wait is the protocol's own, and how much is a lack of processor time? One machine cannot say: the relays' opening rush and their return from a power cut need more than its 32 cores, and its launcher then runs late. Rooftops share no processor. So the relays get 64 cores on eight machines, and each one's time with no core is measured. The same machines then get two and four times the streams, to find what breaks first.
+1. With 1,000 real relays and 3,000 streams, how much of each wait is the protocol's own, and how much is a lack of processor time? One machine cannot say: the opening rush and the return from a power cut need more than its 32 cores, and rooftops share no processor. What breaks first with two and four times the streams?
+2. Why do a few villages in 35 take 14 s to return from a power cut, which one village alone never did? How much of the picture goes to the wait for fences?
+3. Do the two changes that followed hold at full size, and in a dense town?
+4. Which silences are the borrowed network's, and which are ours? Do thousands of fresh chaos seeds keep the promises?
+5. What did all the changes gain, in alternated runs on the same machines?
 
-The machines were borrowed a second time for two questions that the first table left. Why do a few villages in 35 take 14 s to return from a power cut, which one village alone never did? And how much of the peak's picture goes to the wait for fences?
+## The method
 
-They were borrowed a third time to see whether the two changes below hold at full size, and to try the hard cases: a dense town, and one gateway for all 6,000 streams.
+`python -m benchmarks.phases.probe` runs `airfare emulate` with a probe in each relay, and `python -m benchmarks.phases.table` sums up the traces.
+The job is `peak`, from the generator outside the project: 1,000 relays, 3,000 streams at a time, fading links, and hops of 20 to 30 ms. We added a power cut of every relay at its end. Radios are emulated, with a rooftop's rules, so the kernel's shaping is not in these figures.
 
-A fourth time they were 16, to tell lost datagrams between machines from faults of our own, which a probe now times, and to run thousands of chaos seeds.
+A "machine" below is a relay. It has finished a phase once all of that phase's streams that cross it are running. The limit for a stream is one message to the end of its route and back, and after a power cut one more hop each way for its replicas.
+Work does not raise that limit: decoding, signing, sending and saving a start take 0.2 ms, so the busiest home's 590 streams need 0.1 s, during their round trips. The limit leaves out a relay's boot.
+
+The relays ran on virtual machines of 8 cores. Their speeds differed by up to two times, and their links were tunnels that use the same cores. "With no core" is time that a relay was ready to run and had to wait, which a rooftop would not. Writes happen in a thread, so "on disk" overlaps the other shares.
+
+## The first table
+
+This is one run of `8976c1ae` with seed 82031, on eight machines. It took 145 s, since an evening is played in real time.
+
+| | the opening rush | the evening | the return from a power cut |
+| --- | --- | --- | --- |
+| streams | 3,064 starts in 10 s | 4,964 starts in 100 s | 3,000 |
+| **took; the limit** | 12.6 s; 10.2 s | 99.9 s; 99.1 s | **14.5 s; 0.4 s** |
+| relays finished: half, 90%, last | 10.3, 11.5, 12.6 s | 92.4, 98.6, 99.9 s | 6.9, 8.2, 14.5 s |
+| **one stream: median, slowest 1%** | **1.09, 2.24 s** | **0.55, 1.67 s** | **6.3, 8.3 s** |
+| its limit | 0.20, 0.35 s | 0.20, 0.35 s | 0.25, 0.40 s |
+| the mean relay up to the 90%: computing, sending, on disk, no core, waiting | 3.2, 0.1, 1.6, 2.4, 94% | 2.2, 0.1, 0.4, 1.0, 97% | 3.4, 0.1, 4.2, 16, 81% |
+| the ten busiest relays, likewise | 45, 0.8, 21, 8, 46% | 28, 0.7, 6, 2, 69% | 22, 0.3, 6, 22, 56% |
+| the mean stream waited for | fences 0.41 s, its route 0.33, batches of requests 0.19, replicas 0.11, airtime 0.08, its sender to hear 0.08 | its route 0.28 s, airtime 0.10, replicas 0.07, batches 0.07, fences 0.06 | boot and the ledger 2.8 s, its route 1.6, fences 1.0, airtime 0.9 |
+| the slowest 1% waited for | fences 1.00 s, its route 0.55, airtime 0.25 | fences 0.96 s, its route 0.44, airtime 0.27 | boot and the ledger 3.4 s, airtime 3.2, its route 1.8 |
+| why the last were last | More work: 23 of the slowest 31 began at the busiest gateway, which was over its budget of bytes and sent in turns. | Waiting for others: the second in which fences move. | Waiting for others: the last six waited 6 to 9 s for a steward, in two villages. |
+
+A cap took 0.14 s, and its slowest 1% took 0.46 s. A stop took 0.08 and 0.28 s. The longest overload lasted 0.4 s. The picture was 0.958 from 18 s until the cut, against a target of 0.98. **Six streams broke the promise to resume within 10 s.**
+
+So relays mostly wait, and the first things to change were how they coordinate.
+
+## What that led to
+
+**We had blamed thrift for the picture, wrongly.** No relay was thrifty before the cut. The same evening with no fences had 0.981, so the whole gap was the second for which each rise waited. [Stewards now say which rises need not wait](rises-without-a-wait.md).
+
+**A hub took over its village too late.** In a second run we logged every election. Roofs are back before their hub, and elect stewards of their own, which split a village into four or five zones. A hub that is behind puts off a takeover by 5 to 25 s, and after a power cut every hub is behind.
+So streams resumed slowly across many zones, and at 7 to 19 s the hub took over and voided every permit. We take this for the first run's tail too, which was not logged.
+A hub whose streams have yet to resume now takes over from roofs at once. In the next run of the same scenario, one of 188 elections came later than 3 s, and the last stream was back after 9.4 s.
+The price is that a hub which is really slow has more to do: with 8 ms for each event, a simulated village was back after 3.7 to 5.0 s, in place of 3.0 to 3.9 s and a second election 15 to 26 s later.
+
+## Pushing further
+
+Each row is one run. Radios were made faster in proportion to the streams.
+
+| load | code, machines | starts in the rush: median, slowest 1% | return: median, last | promises broken |
+| --- | --- | --- | --- | --- |
+| 6,000 streams | `8976c1ae`, 8 | 1.5, 3.4 s | 6.3, 15.5 s | 64 late returns |
+| 12,000 streams | `8976c1ae`, 8 | 3.3, 10.7 s | 8.9, 17.1 s | 174 late answers, 2,634 late returns |
+| one gateway for 3,000, which alone crashes | `8976c1ae`, 8 | 1.0, 2.3 s | 3.8, 5.6 s | none |
+| 6,000 streams | with both changes, 8 | 1.3, 3.7 s | 6.4 s; 196 were not back after 21 s | not judged |
+| a dense town with 600, on hops of 150 ms that lose 4% | with both changes, 8 | 5.5, 9.8 s | half were not back after 21 s | not judged |
+| 6,000 streams | a little later, 16 | 1.3, 2.8 s | 4.4, 7.3 s | none |
+| the town | a little later, 16 | 5.5, 11.6 s over the whole run | **9.8, 17.5 s** | **27 late answers, 255 late returns** |
+
+No judged run had an overload of over 1 s, a stale rate or a lost change. With 12,000 streams the busiest relays waited for a core for 30% of the time, so that row shows the machines as much as the relays.
+
+**Eight machines were too few for a power cut.** In the fourth and fifth rows, nearly every member that a steward took for silent was on another machine. We think that the tunnels starved while 125 relays booted beside them, but no probe ran.
+On sixteen machines a probe between all pairs saw no gap during the runs, and those silences were gone.
+
+**The town is the hard case, and it is open.** No relay is short of processor time there. The mean stream waits 2.5 s for boot and the ledger, 2.2 s for its route, 4.4 s for airtime and 1 s for fences, against a limit of 2.6 s at most.
+Over 1,000 stewards take office within two seconds, and most soon leave it. Each change voids permits, and a roll call across a zone of slow, lossy hops takes 2 to 3 s. A relay that remembered its steward would need no election, which has not been tried.
