@@ -10,7 +10,7 @@ from airfare.gate.gate import TICK_S
 from airfare.gate.nodes import Hop
 from airfare.gate.roster import FORGET_S, STRANGERS_AT_ONCE, Roster, Route
 from airfare.gate.settings import GateSettings, Pool
-from airfare.gate.tree import Tree
+from airfare.gate.tree import CLASSED_AT_ONCE, Tree
 from airfare.gate.ways import address_in
 from airfare.model.households import Households, ListedHousehold
 from tests.gate.fluid import CURVES, Counters
@@ -77,11 +77,12 @@ def test_a_listed_household_keeps_its_classes_and_an_idle_one_of_a_pool_loses_th
     assert not village.tree.households and "203.0.113.0/24" not in village.prefixes
 
 
-def test_a_busy_household_in_a_long_list_waits_for_no_idle_ones_classes():
+def test_a_long_list_is_in_the_tree_within_a_second_and_few_of_its_idle_households_have_classes():
     listed = [ListedHousehold("", (f"10.65.{n >> 8}.{n & 255}/32",)) for n in range(3000)]
     (village := Village()).roster.list_households(0, Households(listed))
-    village.see("10.65.11.0")
-    assert list(village.tree.households) == [("10.65.11.0/32",)]
+    for _ in range(round(1 / TICK_S)):
+        village.see()
+    assert len(village.tree.households) == 3000 and len(village.tree.classes[0]) < 3 * CLASSED_AT_ONCE + 10
 
 
 def test_an_unnamed_private_address_is_a_household_only_on_an_interface_that_has_named_ones():

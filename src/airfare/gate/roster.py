@@ -1,7 +1,7 @@
 """Knows who the households are, and keeps the tree and the classifier's prefixes true to that.
 
-The households of a short list have their classes from the start. Any other gets them once the classifier has noted its
-traffic. One that is not listed loses them when it has long been idle.
+Listed households are in the tree from the start, since idle ones answer probes too. Any other joins it once the
+classifier has noted its traffic, and leaves it when it has long been idle.
 """
 
 import math
@@ -21,7 +21,6 @@ from airfare.radio.linux.kernel import Address
 
 ROUTED_AT_ONCE, NEW_AT_ONCE = 128, 100  # households whose routes are looked up in one step, and added in one tick
 STRANGERS_AT_ONCE = 100  # in one tick
-MOST_READY = 300  # In a longer list, households wait for their traffic too, since each costs a look at every step.
 MOST_KNOWN = 15_000  # The other numbers are for households that have gone, until their classes have drained.
 FORGET_S = 600.0  # after which an idle household that is not listed loses its classes
 
@@ -57,9 +56,9 @@ class Roster:
         *,
         is_lazy: bool = False,
     ) -> None:
-        """If it `is_lazy`, listed households too get their classes only once they have traffic."""
+        """If it `is_lazy`, listed households too join the tree only once they have traffic."""
         self._settings, self._tree, self._prefixes, self._route_to = settings, tree, prefixes, route_to
-        self._most_ready, self._listed = 0 if is_lazy else MOST_READY, Households()
+        self._is_lazy, self._listed = is_lazy, Households()
         self._known: dict[Key, _Known] = {}  # with those whose routes do not lead into the mesh
         self._unlisted: OrderedDict[Key, None] = OrderedDict()  # of those, in line to give way to newcomers
         self._unplaced: deque[Key] = deque()
@@ -72,10 +71,6 @@ class Roster:
     @property
     def is_busy(self) -> bool:
         return bool(self._unplaced or self._unwritten)
-
-    @property
-    def _is_lazy(self) -> bool:
-        return len(self._listed.listed) > self._most_ready
 
     def list_households(self, now: float, households: Households) -> None:
         """A household whose prefixes stay the same keeps its queues, and loses no packet."""
