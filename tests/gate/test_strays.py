@@ -115,3 +115,20 @@ def test_a_stray_that_answers_no_ping_takes_no_more_than_its_neighbours():
     warm(towers).run(60)
     towers.run(10)
     assert got_kbps([stray]) < 1.25 * got_kbps(listed) / 3
+
+
+def crowded(filed, jitter_s):
+    """Returns the least part of its rate that a modest household gets beside six strays, and the queue."""
+    towers = Towers(*HILL, jitter_s=jitter_s)
+    listed, _ = towers.add("north", 3, 800), (towers.add("north", 3, 0), towers.add("south", 4, 0))
+    misfile(towers, "north", filed, 6)
+    warm(towers).airs["north"][0].kbps = 12_000
+    towers.run(60)
+    towers.run(10)
+    return min(got_kbps([each]) for each in listed) / 800, delay_s(towers, "north")
+
+
+@pytest.mark.parametrize("jitter_s", [0, 0.005])
+def test_strays_that_keep_a_queue_full_between_them_are_found(jitter_s):
+    part, queue_s = crowded(None, jitter_s)
+    assert part > 0.95 and queue_s < 0.1

@@ -20,7 +20,7 @@ from typing import NamedTuple
 from airfare.gate.capacity import Capacity
 from airfare.gate.classes import TURN_STEP, stepped
 from airfare.gate.nodes import HEADERS, Charge, Household, Link
-from airfare.gate.numbers import Direction
+from airfare.gate.numbers import DIRECTIONS, Direction
 from airfare.gate.shares import BUSY_KBPS, HEADROOM, LEAST_LEFT, Group
 from airfare.model.households import WEIGHTS
 
@@ -69,14 +69,14 @@ def cost_in(link: Link, direction: Direction, station: Capacity) -> float:
 def apportion(links: Sequence[Link], busy: Iterable[Household]) -> None:
     """After the meters have been read. Each link comes after its parent."""
     _note_own_costs(links, busy)
-    costs = {(link, direction): _charge(link, direction) for link in reversed(links) for direction in Direction}
+    costs = {(link, direction): _charge(link, direction) for link in reversed(links) for direction in DIRECTIONS}
     ceilings_kbps = {group: group.limit_kbps for link in links for group in link.groups}
     for (link, direction), cost in costs.items():
         link.groups[direction].part = 1 / cost
     for members in _shared_airs(links):
         _share_air(members, costs, ceilings_kbps)
     for link in links:
-        for direction, group in zip(Direction, link.groups, strict=True):
+        for direction, group in zip(DIRECTIONS, link.groups, strict=True):
             if group.is_divided:
                 _divide(link, direction, ceilings_kbps)
 
@@ -85,7 +85,7 @@ def _note_own_costs(links: Sequence[Link], busy: Iterable[Household]) -> None:
     for meter in (meter for link in links for meter in link.meters):
         meter.own_cost = 1
     for link in {each.link for each in busy if each.station}:
-        for direction in Direction:
+        for direction in DIRECTIONS:
             uses = [(each.shares[direction].use_kbps, each.station) for each in link.households]
             air = sum(kbps * (cost_in(link, direction, own.capacities[direction]) if own else 1) for kbps, own in uses)
             link.meters[direction].own_cost = max(air / max(sum(kbps for kbps, _ in uses), BUSY_KBPS), 1)
@@ -114,7 +114,7 @@ def _shared_airs(links: Sequence[Link]) -> Iterator[list[_Member]]:
             sharing[link.hop.channel or link].append(link)
     for together in sharing.values():
         is_one_air = any(each.hop.half_duplex for each in together)
-        for directions in [list(Direction)] if is_one_air else [[each] for each in Direction]:
+        for directions in [list(Direction)] if is_one_air else [[each] for each in DIRECTIONS]:
             members = ((link, direction) for link in together for direction in directions)
             yield [(link, direction) for link, direction in members if link.hop.stated_kbps[direction] < math.inf]
 
@@ -166,7 +166,8 @@ def fitting_rates(links: Sequence[Link], busy: Iterable[Household], direction: D
 
     Bookings come first, then what modest households use, and then minimums.
     """
-    promised = {each: rates for each in busy if any(rates := _promised(each, direction))}
+    drawing = (each for each in busy if each.shares[direction].is_busy)
+    promised = {each: rates for each in drawing if any(rates := _promised(each, direction))}
     booked_kbps, asked_kbps = defaultdict[Link, float](float), defaultdict[Link, float](float)
     for household, (booking_kbps, minimum_kbps) in promised.items():
         share = household.shares[direction]
@@ -190,7 +191,7 @@ def fitting_rates(links: Sequence[Link], busy: Iterable[Household], direction: D
 def _promised(household: Household, direction: Direction) -> Promised:
     """As far as it may want them."""
     is_up, share = direction is Direction.UP, household.shares[direction]
-    most_kbps = HEADROOM * share.use_kbps if share.is_busy else 0
+    most_kbps = HEADROOM * share.use_kbps
     rates = 0 if is_up else household.booked_kbps, household.listed.minimum(uploads=is_up)
     return Promised(min(HEADERS * rates[0], most_kbps), min(HEADERS * rates[1], most_kbps))
 
@@ -202,7 +203,11 @@ def _fitting(kbps: float, room_kbps: float) -> float:
 def weigh(household: Household, direction: Direction, promised: Promised) -> None:
     """Sets its turns. Those of a slow station are shorter only while its own sector is full."""
     share, weight, held_to_kbps = household.shares[direction], household.listed.weight, math.inf
-    for link, cost in _costs(household, direction) if share.is_busy else ():
+    if not share.is_busy:
+        share.weight, share.held_to_kbps = weight, held_to_kbps
+        share.least_kbps = share.least_weight = share.added_weight = 0
+        return
+    for link, cost in _costs(household, direction):
         group, own_weight = link.groups[direction], household.listed.weight / cost
         spare = max(1 - link.meters[direction].kbps / group.limit_kbps, 0)
         weight = min(weight, own_weight) if spare < 1 - HELD else weight

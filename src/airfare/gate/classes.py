@@ -56,8 +56,7 @@ def wanted_classes(groups: Iterable[Group], shares: Iterable[Share]) -> dict[int
 def group_classes(group: Group) -> dict[int, HtbClass]:
     """A ceiling under what streams send would run up a debt, which HTB would collect from households for a minute."""
     kbps = max(group.own_portion * group.limit_kbps, (1 + LEAST_LEFT) * group.all_streams_kbps)
-    above = [each for each in group.path() if each is not group and not each.is_divided]
-    parent = link_class(above[0].number) if above else TOP
+    parent = next((link_class(each.number) for each in group.path[1:] if not each.is_divided), TOP)
     return _group_classes(group.number, parent, stepped(min(kbps, UNLIMITED_KBPS), LIMIT_STEP))
 
 
@@ -65,10 +64,10 @@ def terms_of(share: Share) -> Terms:
     """Those of an idle household depend on nothing that changes."""
     group = share.group
     ceiling_kbps = min(share.ceiling_kbps, share.held_to_kbps, share.quoted_kbps)
-    idle = Terms(share.number, group.number, ceiling_kbps, share.weight, share.has_bulk_class, share.has_calls_class)
+    fixed = share.number, group.number, ceiling_kbps, share.weight, share.has_bulk_class, share.has_calls_class
     if not share.is_busy:
-        return idle
-    turn_share, calls_kbps = 1.0, idle.calls_kbps
+        return Terms(*fixed)
+    turn_share, calls_kbps = 1.0, float(VOICE_KBPS)
     equal_kbps = min(share.weight * group.equal_kbps, ceiling_kbps, UNLIMITED_KBPS)
     own_part = 1 - share.added_weight / share.weight  # A minimum's longer turn is lengthened no further.
     if share.is_download and group.film_kbps < math.inf:
@@ -83,7 +82,7 @@ def terms_of(share: Share) -> Terms:
     elif share.calls_kbps >= BUSY_KBPS:  # They have a turn of their own, so the household's other turn is shorter.
         turn_share *= 1 - min(share.calls_kbps / max(equal_kbps, share.use_kbps), 1)
         # A flood that begins just after a cut would otherwise have the old share until the next step.
-        most_kbps = max(min(each.limit_kbps for each in group.path()), LARGEST_CALL_KBPS)
+        most_kbps = max(min(each.limit_kbps for each in group.path), LARGEST_CALL_KBPS)
         calls_kbps = stepped(min(share.call_kbps, most_kbps, ceiling_kbps, UNLIMITED_KBPS), RATE_STEP)
     if (level_kbps := share.calls_level_kbps) < calls_kbps:
         calls_kbps = stepped(level_kbps, TURN_STEP)
@@ -91,7 +90,7 @@ def terms_of(share: Share) -> Terms:
     packets = stepped(max(share.use_kbps * 125 * QUEUE_S / FRAME_BYTES / LEAST_QUEUE_PACKETS, least), 2)
     queue_packets = min(round(2 * packets * LEAST_QUEUE_PACKETS), MOST_QUEUE_PACKETS)
     bulk_kbps = min(share.quoted_download_kbps if share.is_download else share.quoted_kbps, UNLIMITED_KBPS)
-    return Terms(*idle[:6], stepped(max(turn_share, 0.01), TURN_STEP), calls_kbps, queue_packets, bulk_kbps)
+    return Terms(*fixed, stepped(max(turn_share, 0.01), TURN_STEP), calls_kbps, queue_packets, bulk_kbps)
 
 
 def household_classes(terms: Terms) -> dict[int, HtbClass]:

@@ -25,6 +25,7 @@ QUIET_ROUND_S = 1.0
 # A round has up to two probes. Beyond these numbers links take turns, and those that may have a queue go first.
 MOST_ROUNDS, MOST_CALM = 90, 32  # in each `ROUND_S`
 MOST_QUIET = 40  # in each step
+LIGHT, LIGHT_OF_KBPS = 0.03, 20_000  # A link that carries under this part of its capacity, or of that, counts as quiet.
 ALERT_S = 1.0  # for which a link is urgent after a probe has waited
 WITNESS_S = 20.0  # for which a household is probed after it was last busy, since players rest
 STATION_DELAY_S, STATION_S = 0.03, 5.0  # A household that waits so much longer than another is probed for so long.
@@ -83,8 +84,10 @@ class Learning:
         }
         stations = (each for each in self._tree.stations if each.parent in notes and _needs_probes(now, each))
         self._notes = notes | {each: self._notes.get(each) or _Notes(now) for each in stations}
-        self._busy = {node: None for node in self._notes if _is_busy(node)}
-        self._urgent = {node: None for node in self._busy if now < self._notes[node].urgent_until or _is_held(node)}
+        used = [node for node in self._notes if _is_used(node)]
+        self._urgent = {node: None for node in used if now < self._notes[node].urgent_until or _is_held(node)}
+        has_room = len(used) - len(self._urgent) <= MOST_CALM
+        self._busy = {node: None for node in used if has_room or node in self._urgent or not _is_light(node)}
         for node in self._notes:
             if now > node.panel.heard_at + LOST_S:
                 for capacity in node.capacities:
@@ -239,10 +242,18 @@ def _note_fades(now: float, link: Link, seconds: float) -> None:
         meter.least_kbps = min(meter.least_kbps, group.capacity_kbps) if is_faded else meter.least_kbps
 
 
-def _is_busy(node: Node) -> bool:
+def _is_used(node: Node) -> bool:
     if isinstance(node, Station):
         return any(each.is_busy for each in node.household.shares)
     return any(each.weights or each.all_streams_kbps for each in node.groups)
+
+
+def _is_light(node: Node) -> bool:
+    """Only the deepest fade could fill it, so it leaves its turns to the links that carry more."""
+    if isinstance(node, Station) or node.groups[0].all_streams_kbps or node.groups[1].all_streams_kbps:
+        return False
+    ways = zip(node.meters, node.capacities, strict=True)
+    return all(meter.kbps < LIGHT * min(capacity.kbps, LIGHT_OF_KBPS) for meter, capacity in ways)
 
 
 def _is_held(node: Node) -> bool:

@@ -110,6 +110,7 @@ class Household:
     terms: list[Terms | None] = field(default_factory=lambda: [None, None])  # for which its classes were made
     station: "Station | None" = None
     is_stray: bool = False  # It has been found behind its link, and the files put it elsewhere.
+    pulse_kbps: tuple[float, float] = math.inf, math.inf  # by direction, while it is slowed to see where it is
     booked_kbps: float = 0  # while it attends a meeting
 
 

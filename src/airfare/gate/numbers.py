@@ -13,6 +13,9 @@ class Direction(IntEnum):
     UP = 1
 
 
+DIRECTIONS = tuple(Direction)  # It is quicker to go through than the class is.
+
+
 class Part(IntEnum):
     """A household's three classes in one direction."""
 

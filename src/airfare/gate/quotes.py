@@ -161,7 +161,7 @@ def _has_lost_a_pace(old: Quote, new: Quote) -> bool:
 
 
 def _groups_of(household: Household) -> set[Group]:
-    return {group for share in household.shares for group in share.group.path()}
+    return {group for share in household.shares for group in share.group.path}
 
 
 def _followed(old_kbps: float, payload_kbps: float) -> float:

@@ -29,12 +29,14 @@ def report_of(tree: Tree, trouble: str, *, observes: bool = False) -> GateReport
     )
 
 
-def is_urgent(old: GateReport, new: GateReport) -> bool:
-    before = old.limits_kbps()
-    return any(
-        name not in before or (kbps or math.inf) < FADE * (before[name] or math.inf)
-        for name, kbps in new.limits_kbps().items()
-    )
+def limits_of(tree: Tree) -> dict[Link, float]:
+    """What streams may be admitted against."""
+    now = time.monotonic()
+    return {link: link.groups[0].capacity.streams_kbps(now) for link in tree.links if link.is_in_use}
+
+
+def is_urgent(old: dict[Link, float], new: dict[Link, float]) -> bool:
+    return any(link not in old or kbps < FADE * old[link] for link, kbps in new.items())
 
 
 def _needs(tree: Tree) -> dict[str, Need]:

@@ -8,7 +8,7 @@ A minimum is a longer turn. Households that have not shown that they take more t
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
 from airfare.gate.appetite import GROWN, Appetite
@@ -76,6 +76,7 @@ class Group:
     busy: int = 0  # how many they are
     modest_weights: float = 0  # of those that are modest
     modest_kbps: float = 0  # that those use
+    path: tuple["Group", ...] = field(init=False, repr=False)  # from itself back to the gate
     _capacities: deque[float] = field(default_factory=lambda: deque(maxlen=SETTLED_STEPS))
 
     @property
@@ -105,10 +106,8 @@ class Group:
         room_kbps = self.part * self.capacity_kbps
         return self.load.kbps + self.all_streams_kbps >= (FULL if self.price else SATURATED) * room_kbps
 
-    def path(self) -> Iterator["Group"]:
-        yield self
-        if self.parent:
-            yield from self.parent.path()
+    def __post_init__(self) -> None:
+        self.path = (self, *self.parent.path) if self.parent else (self,)
 
     def reprice(self, curves: Curves, rounds: float) -> None:
         """Its parent must have been repriced first."""
@@ -215,7 +214,7 @@ class Share:
 
     @property
     def calls_level_kbps(self) -> float:
-        return min(each.calls_level_kbps for each in self.group.path())
+        return min([each.calls_level_kbps for each in self.group.path])
 
     @property
     def most_kbps(self) -> float:
@@ -242,13 +241,15 @@ class Share:
     def note_tunnel(self, bulk_kbps: float) -> None:
         """A household that sends only UDP, and a whole share of it, has a free class for the large packets."""
         self.latest_bulk_kbps = bulk_kbps
+        if bulk_kbps >= BULK_IN_A_TUNNEL * self.calls_kbps:
+            self.is_tunnelling = False
+            return
         most_kbps = min(self.weight * self.quoted.equal_kbps, self.most_kbps)
         equal_kbps = min(self._equal_kbps, most_kbps)
         sure_kbps = min(max(equal_kbps, min(self.call_kbps, self.calls_level_kbps)), most_kbps)
         if not self.is_tunnelling or sure_kbps > GROWN * self._filled_kbps:
             self.is_tunnelling, self._filled_kbps = self.calls_kbps > TUNNEL_BEGINS * sure_kbps, sure_kbps
-        if bulk_kbps >= BULK_IN_A_TUNNEL * self.calls_kbps or self.calls_kbps <= TUNNEL_ENDS * equal_kbps:
-            self.is_tunnelling = False
+        self.is_tunnelling &= self.calls_kbps > TUNNEL_ENDS * equal_kbps
 
 
 def reprice(groups: list[Group], busy: Iterable[Share], curves: Curves, seconds: float) -> None:
@@ -318,14 +319,14 @@ def lengthen_modest_turns(groups: list[Group], busy: Sequence[Share]) -> None:
     """After the minimums have set the weights. It is enough even if all the modest households draw at once."""
     others: defaultdict[Group, float] = defaultdict(float)  # Both are sums of weights.
     modest: defaultdict[Group, float] = defaultdict(float)
-    with_minimums = {group for share in busy if share.added_weight for group in share.group.path()}
+    with_minimums = {group for share in busy if share.added_weight for group in share.group.path}
     for share in busy if with_minimums else ():
         weights = modest if share.is_modest else others
-        for group in share.group.path():
+        for group in share.group.path:
             weights[group] += share.weight
     for group in groups:
         group.modest_turn, cost = 1, 1.0
-        for each in group.path() if with_minimums and group.plain_kbps < math.inf else ():
+        for each in group.path if with_minimums and group.plain_kbps < math.inf else ():
             if each in with_minimums:
                 left_shares = each.settled_kbps / (cost * group.plain_kbps) - modest[each]
                 group.modest_turn = max(group.modest_turn, AMPLE * others[each] / max(left_shares, WEIGHTS[0]))

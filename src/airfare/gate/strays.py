@@ -3,8 +3,11 @@
 Such a stray's traffic is not counted on its real link, so it fills that link's queue, and looks like a fade. But its
 own probes then wait in that queue too. So while a stated link has a queue, the suspects are probed at the same moments.
 One whose delay rises and falls with that link's, time after time, is moved there. It moves back if that ceases.
+Several strays can keep a queue full, whichever of them is slowed. So the suspects that wait as long as a link's own
+households do are slowed together, for a moment at a time, to make that queue move.
 """
 
+import math
 from collections import deque
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
@@ -21,6 +24,8 @@ ANSWERED_S = 1.0  # after which a round is judged
 MOVE_S, NOISE_S, ALIKE = 0.005, 0.002, 0.3  # Two moves are alike if they differ by the noise and this part of one.
 SURE_TURNS, MISS = 6, 0.5  # Two fades can begin together, so only turns count. A move that is not followed counts off.
 OUT_OF_STEP_S = 0.8  # Two learners can keep time with each other, so a likely suspect's is delayed by this much.
+STANDING_S = 0.05  # of delay, through a whole step
+PULSE_S, PULSE_PART = 1.0, 0.3  # for which a suspect is slowed and then left alone, and to this part of its use
 FEW = 2  # households. A link that has no more may have been given only strays
 KEPT_S = 1800.0  # after the last evidence, since a link that is held to its rate shows no more
 
@@ -58,6 +63,8 @@ class Strays:
         self._likeness: dict[Household, dict[Link, _Likeness]] = {}
         self._likely: list[Household] = []
         self._delayed: set[Household] = set()
+        self._pulsed: set[Household] = set()
+        self._pulsed_at = -math.inf
         self._probed: deque[_Probed] = deque()
 
     @property
@@ -70,8 +77,11 @@ class Strays:
         moved = [key for key, each in found.items() if now > each.until or key not in self._tree.households]
         for key in moved:
             del found[key]
+        answered = []
         while self._probed and now > self._probed[0].at + ANSWERED_S:
-            self._compare(self._probed.popleft())
+            self._compare(probed := self._probed.popleft())
+            answered.append(probed)
+        self._pulse(now, answered)
         suspects = {each for each in self._tree.busy if self._is_a_suspect(now, each)}
         self._suspects = deque([*(each for each in self._suspects if each in suspects), *suspects - {*self._suspects}])
         self._likeness = {
@@ -116,6 +126,17 @@ class Strays:
                     is_known = household.is_stray and link is household.link
                     known[link] = _Likeness(own_s, whole_s, its_s, turns=SURE_TURNS * is_known)
 
+    def _pulse(self, now: float, answered: list[_Probed]) -> None:
+        for household in self._pulsed if now >= self._pulsed_at + PULSE_S else ():
+            household.pulse_kbps = math.inf, math.inf
+        if now < self._pulsed_at + 2 * PULSE_S:
+            return
+        self._pulsed = {each for each in _in_standing_queues(answered) if each in self._tree.busy}
+        for household in self._pulsed:
+            self._pulsed_at = now
+            down, up = (max(PULSE_PART * each.use_kbps, each.calls_kbps, LEAST_KBPS) for each in household.shares)
+            household.pulse_kbps = down, up
+
     def _judge(self, now: float, household: Household) -> bool:
         """Returns whether it must move."""
         found, key, known = self._tree.found, household.listed.prefixes, self._likeness[household]
@@ -144,6 +165,17 @@ class Strays:
             capacity.widen(share.use_kbps)
         known.clear()
         return True
+
+
+def _in_standing_queues(answered: list[_Probed]) -> Iterator[Household]:
+    rounds = [each for probed in answered for each in probed.links if each[1].own]
+    drained = {link for link, each in rounds if each.own and each.own.round_trip_s < STANDING_S}
+    for probed in answered:
+        standing = [(link, each.delays.round_trip_s) for link, each in probed.links if each.own and link not in drained]
+        for household, asked in (each for each in probed.suspects if each[1].answers):
+            alike = (link for link, whole_s in standing if abs(asked.delays.round_trip_s - whole_s) < ALIKE * whole_s)
+            if any(_may_hold(link, household) for link in alike):
+                yield household
 
 
 def _may_hold(link: Link, household: Household) -> bool:

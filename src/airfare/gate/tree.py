@@ -21,7 +21,7 @@ from airfare.gate.nodes import Hop as Hop
 from airfare.gate.nodes import Household as Household
 from airfare.gate.nodes import Link as Link
 from airfare.gate.nodes import Meter, Node, Station
-from airfare.gate.numbers import HOUSEHOLDS, LINKS, Direction
+from airfare.gate.numbers import DIRECTIONS, HOUSEHOLDS, LINKS, Direction
 from airfare.gate.prices import Curves
 from airfare.gate.shares import EASING_STEPS, Group, Share, add_up_calls, fit_calls, lengthen_modest_turns, reprice
 from airfare.model.households import ListedHousehold
@@ -229,7 +229,8 @@ class Tree:
         """Returns whether any rate has changed."""
         is_changed = False
         for direction, group in enumerate(link.groups):
-            is_changed |= fit_calls(group, (each.shares[direction] for each in self._busy_behind(link)))
+            if group.all_calls_kbps or group.calls_level_kbps < math.inf:
+                is_changed |= fit_calls(group, (each.shares[direction] for each in self._busy_behind(link)))
         return is_changed
 
     def _busy_behind(self, link: Link) -> Iterator[Household]:
@@ -237,14 +238,13 @@ class Tree:
 
     def _read_meters(self, seconds: float) -> None:
         for link in self.links:
-            for direction, meter in zip(Direction, link.meters, strict=True):
-                old, meter.counted = meter.counted, self._counters.link_bytes(link.number, direction)
-                new = LinkBytes(*(count - before for count, before in zip(meter.counted, old, strict=True)))
-                meter.own_elastic_kbps = (new.bulk + new.streams) / 125 / seconds
-                meter.own_kbps = meter.own_elastic_kbps + new.calls / 125 / seconds
-                link.groups[direction].streams_kbps = new.streams / 125 / seconds
+            for direction, meter in zip(DIRECTIONS, link.meters, strict=True):
+                old, new = meter.counted, self._counters.link_bytes(link.number, direction)
+                link.groups[direction].streams_kbps = streams_kbps = (new.streams - old.streams) / 125 / seconds
+                meter.counted, meter.own_elastic_kbps = new, streams_kbps + (new.bulk - old.bulk) / 125 / seconds
+                meter.own_kbps = meter.own_elastic_kbps + (new.calls - old.calls) / 125 / seconds
         for link in self.links:
-            for direction, meter in zip(Direction, link.meters, strict=True):
+            for direction, meter in zip(DIRECTIONS, link.meters, strict=True):
                 for source, its_direction, cost in meter.charges:
                     own = source.meters[its_direction]
                     meter.charged_kbit += cost * own.own_kbps * seconds
@@ -260,8 +260,8 @@ class Tree:
         # If its acknowledgements take another way, so do its requests, and it may be a player.
         household.shares[0].note(seconds, down, down_calls, is_steady=bool(up_calls or not down_bulk) and not up_bulk)
         household.shares[1].note(seconds, up, up_calls, is_steady=False)
-        for share, bulk_kbps in zip(household.shares, (down_bulk, up_bulk), strict=True):
-            share.note_tunnel(bulk_kbps)
+        household.shares[0].note_tunnel(down_bulk)
+        household.shares[1].note_tunnel(up_bulk)
         household.words = words
         if down_bulk or up_bulk or household in self.busy:
             household.busy_at = now
@@ -274,9 +274,9 @@ class Tree:
 
     def write_household(self, household: Household) -> None:
         for direction, share in enumerate(household.shares):
-            plan_kbps = HEADERS * (household.listed.ceiling(uploads=direction == Direction.UP) or math.inf)
+            plan_kbps = HEADERS * (household.listed.ceiling(uploads=bool(direction)) or math.inf)
             station_kbps = household.station.capacities[direction].limit_kbps if household.station else math.inf
-            share.ceiling_kbps = min(plan_kbps, station_kbps)
+            share.ceiling_kbps = min(plan_kbps, station_kbps, household.pulse_kbps[direction])
             if (terms := terms_of(share)) != household.terms[direction]:
                 household.terms[direction] = terms
                 self.classes[direction].update(household_classes(terms))
@@ -362,7 +362,7 @@ class Tree:
         for direction, group in enumerate(groups):
             group.capacity.start_counting_again()
             group.capacity.tell(self._told[hop.name][direction] if hop.name in self._told else math.inf)
-            if group.parent and len(list(group.path())) > LINK_LEVELS:
+            if group.parent and len(group.path) > LINK_LEVELS:
                 group.parent.is_divided = True
         namesakes.append(link := Link(hop, number, parent, groups, meters, None))
         self.links.append(link)
