@@ -174,22 +174,23 @@ def test_a_gateway_holds_a_household_to_the_upload_ceiling_in_a_libreqos_file(ro
     roofs.play("a", lambda _: download(roofs, host, roofs["a"].namespace, roofs["a"].v4).settles_at(4000))
 
 
-def test_500_households_that_all_draw_at_once_are_each_held_to_their_ceiling(roofs):
-    """Each is sent twice its ceiling. The kernel cuts each send into nine packets, to spare the processor."""
+def test_3000_households_that_all_draw_at_once_each_get_their_ceiling(roofs):
+    """To spare the processor, only 500 are then sent twice their ceiling, and the kernel cuts each send into nine."""
     roofs.wire("a", "b", "mbps = 5000")
     internet, _ = roofs.household("a", "198.51.100.0/24")
     roofs.route("ab", "10.65.0.0/16")
     roofs["b"].namespace.run("ip route add blackhole 10.65.0.0/16")
-    addresses = [f"10.65.{n >> 8}.{n & 255}" for n in range(500)]
+    addresses = [f"10.65.{n >> 8}.{n & 255}" for n in range(3000)]
+    measured = addresses[5::6]
     list_households(roofs["a"], HEAD + "".join(f"House,{address},0.1,\n" for address in addresses))
     roofs.start()
     out = roofs.stack.enter_context(udp_socket(internet, addresses[0]))
     out.setsockopt(socket.IPPROTO_UDP, UDP_SEGMENT, 1400)
 
-    def flood(seconds, size):
+    def flood(homes, seconds, size):
         for due_at in (began := time.monotonic(), *(began + n / 2 for n in range(1, 2 * seconds + 1))):
             time.sleep(max(due_at - time.monotonic(), 0))
-            for address in addresses:
+            for address in homes:
                 with contextlib.suppress(BlockingIOError):
                     out.sendto(bytes(9 * size), (address, 6000))
 
@@ -198,22 +199,27 @@ def test_500_households_that_all_draw_at_once_are_each_held_to_their_ceiling(roo
         return time.monotonic(), dict(re.findall(r"(10\.65\.\S+) counter packets \d+ bytes (\d+)", listing))
 
     def rates_kbps(seconds):
-        """Of frames. Listing so many classes would take the kernel's network lock, and skip some while it adds more."""
+        """Of frames. A listing of the classes is slow, and skips some while the gate adds more."""
         began, before = arrived_bytes()
-        flood(seconds, 1400)
+        flood(measured, seconds, 1400)
         ended, after = arrived_bytes()
-        return sorted((int(after[n]) - int(before[n])) * 1442 / 1428 / 125 / (ended - began) for n in addresses)
+        return sorted((int(after[n]) - int(before[n])) * 1442 / 1428 / 125 / (ended - began) for n in measured)
 
-    tally = f"set homes {{ type ipv4_addr; counter; elements = {{ {', '.join(addresses)} }}; }}"
+    tally = f"set homes {{ type ipv4_addr; counter; elements = {{ {', '.join(measured)} }}; }}"
     counting = "chain c { type filter hook prerouting priority 0; ip daddr @homes; }"
     roofs["b"].namespace.feed("nft -f -", ["table ip tally {", tally, counting, "}"])
+
+    def classed():
+        return set(re.findall(r"htb (\S+) .* ceil 104496bit", roofs["a"].namespace.run("tc class show dev afh_down")))
+
     began = time.monotonic()
-    wait(lambda: rates_kbps(2)[-1] < 140, "their classes")
-    print(f"all were held within {time.monotonic() - began:.0f} s")
+    wait(lambda: flood(addresses, 3, 110) or len(classed()) == 3000, "their classes")
+    print(f"all had classes within {time.monotonic() - began:.0f} s")
+    flood(measured, 1, 1400)
     kbps = rates_kbps(6)
     print(kbps[0], kbps[-1])
     assert kbps[0] >= 85 and kbps[-1] <= 112
-    assert asyncio.run(kbps_on_the_wire(roofs["b"], "to-a", 1)) <= 500 * 112
+    assert asyncio.run(kbps_on_the_wire(roofs["b"], "to-a", 1)) <= len(measured) * 112
 
 
 def test_a_reload_changes_a_links_figure_and_names_the_setting_that_needs_a_restart(roofs):
