@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from airfare.gate.reports import report_of
 from airfare.gate.strays import KEPT_S
-from airfare.model.gate import GateStatus
 from airfare.model.quotes import PathPrice
 from airfare.model.tree import StatedLink
 from tests.gate.test_tree import EITHER_WAY, HILL, delay_s, warm
@@ -86,7 +85,7 @@ def found_stray():
 def test_the_operator_is_told_of_a_stray_until_the_files_are_mended():
     towers, stray = found_stray()
     report, words = report_of(towers.tree, ""), "shares the queue of the link north, although the files do not put it"
-    assert GateStatus(True, report).troubles() == [f"the household 10.64.0.4/32 {words} there"]
+    assert report.stray_words() == [f"the household 10.64.0.4/32 {words} there"]
     why = report.bottleneck_words("10.64.0.4/32", ["eth0"], PathPrice())
     assert why.startswith("and its bottleneck is the link north, which") and words in why
     stray.listed = replace(stray.listed, link="north")

@@ -210,6 +210,7 @@ def test_the_gateway_shows_a_fade_that_a_towers_relay_follows_and_its_end(roofs,
         assert 4000 < (await capacities_kbps(client))["Nörd"] < 7500
         assert "its bottleneck is the link Nörd, which has been found to carry" in ask("why 10.64.7.2")
         [(*_, fades, worst)] = (each.split() for each in ask("links").splitlines() if "Nörd" in each)
+        assert 'airfare_link_capacity_kbps{to="Nord ' in roofs.get("a", "/metrics")
         assert int(fades) == 1 and float(worst) < 7
         set_mbps(roofs, "c", "d", 20)
         await until(lambda: not hill.links()["Nörd"][2][1], "the end of the fade", 20)

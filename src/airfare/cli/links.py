@@ -7,7 +7,7 @@ import msgspec
 import typer
 
 from airfare.calls import HOME, AsJson, Home, Token, call, fail
-from airfare.model.gate import STRAY, GateLink, GateReport, GateStatus, LinkLoad
+from airfare.model.gate import GateLink, GateReport, GateStatus, LinkLoad
 from airfare.model.words import duration_words, rate_words
 
 if TYPE_CHECKING:
@@ -43,8 +43,8 @@ def links(
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
     for name, *figures in rows:
         typer.echo("  ".join([name.ljust(widths[0]), *map(str.rjust, figures, widths[1:])]))
-    for prefix, link in sorted(gate.report.strays.items()):
-        typer.echo(f"The household {prefix} {STRAY.format(link)}.")
+    for words in gate.report.stray_words():
+        typer.echo(f"{words[0].upper()}{words[1:]}.")
     if gate.report.observes:
         typer.echo("\n".join(["", *_what_shaping_would_do(gate.report)]))
 

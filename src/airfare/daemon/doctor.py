@@ -41,6 +41,7 @@ from airfare.radio.linux.plain.checks import check_plain_links
 from airfare.radio.settings import LinuxSettings
 
 LEAST_FREE_MB = 50
+MOST_STRAYS = 5
 SLOW_SYNC_S = 0.5
 _UNSYNCHRONISED = 5  # TIME_ERROR, of adjtimex(2)
 
@@ -269,6 +270,8 @@ def _households(status: RelayStatus) -> Iterator[Finding]:
         else:
             level, mend = Level.WARN, "`airfare radios` tries each radio and says why it fails. See docs/radios.md."
         yield from (Finding(level, "gate", fact, mend) for fact in gate.troubles())
+        mend = "Put it on that link in the households' file, and reload. `airfare links` lists all such households."
+        yield from (Finding(Level.WARN, "gate", fact, mend) for fact in gate.report.stray_words()[:MOST_STRAYS])
 
 
 def _reloading(config: Config, status: RelayStatus) -> Iterator[Finding]:

@@ -213,6 +213,9 @@ class PlainLinks:
         fenced = {name for name, each in self._links.items() if each.limit_kbps and self._needs_a_fence(each)}
         names, relays = sorted({*self._exits, *(fenced if self._shapes else ())}), self._gaps.greetings.relays
         links = [replace(self._status_of(n, n not in relays), is_only_fenced=n not in self._exits) for n in names]
+        for gated in (each for each in self.gates_report.links if each.is_stated and each.down.is_learned):
+            if (tail := StatedLink(gated.name).tail) not in (*names, *relays) and not self.gates_report.observes:
+                links.append(PlainLinkStatus(tail, True, gated.down.capacity_kbps, True, is_only_fenced=True))
         targets = (each for each in self._scout.destinations.values() if now >= each.unsure_since + UNSURE_S)
         far = (each for each in targets if each.echoer is Echoer.FAR_RELAY and each.answers(now))
         unheard = sorted({str(each.relay) for each in far if not self._far_relay(each)})
