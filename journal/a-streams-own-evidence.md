@@ -47,7 +47,7 @@ With `tests/radio/linux/arrival/test_evidence.py -rP`, on three shared cores. Th
 | case | now | before |
 | --- | --- | --- |
 | TCP or acknowledged UDP behind a firewall that rejects all else | never stalled | stalled within 3 s, for good |
-| TCP from beyond a router under a silent drop, in eight variants | stalled after 6 to 10 s, with the wait of 3.5 s | never |
+| TCP from beyond a router under a silent drop, in eight variants | stalled after 6 to 13 s, and 21 s with six connections | never |
 | a viewer that answers only its stream, while the router goes on rejecting our questions | resumed after 3.0 to 4.1 s | never |
 | a stream with no port, dropped at its home, in a gap or at its last relay | stalled after about 1.7 s | never |
 

@@ -46,6 +46,8 @@ A relay with no eBPF shapes as before. Beside CAKE it had briefly needed eBPF fo
 
 ## What is left
 
+[A later design](remembering-classes.md) ends most of this.
+
 - **The moment after a flush.** Streams are not stalled at once. On a busy machine the rules were back after 0.16 to 0.22 s with up to 250 streams, in ten flushes, and after 0.3 to 0.9 s with 3,000, in five. Otherwise every stream of the relay would stop for a second or more at each reload of the firewall.
 - **The first 5 to 15 s of offloading that no table shows.** Any traffic reveals it, so this is mostly over before the first stream starts.
 - **Offloading that the interface's counters do not show.** A relay then sees the same as beside a sender that is idle, whose stream must stay `active`.

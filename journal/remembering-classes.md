@@ -36,6 +36,13 @@ A firewall that was saved with our tables brings back old rules for the same 0.2
 Beside a flood with forged marks, three flushes cost a stream no base packet. With the lease withheld, the same test loses some in each of its three set-ups.
 Sending 30,000 datagrams through a veth pair cost 12.0 µs each without the program and 12.2 µs with it. Those are medians of eight alternating runs, whose ranges overlap.
 
+### Two wrong guesses
+
+Both showed only when that test was repeated on overloaded cores.
+
+- **A flush is atomic for packets.** It is not. The maps look empty at once, and the chains go on running until each is unhooked. A stream's packets were given a lane in between, and the program remembered that until the rules were back. Five of 54 flushes lost one or two base packets. The classifier's chains are now reached through a map, so they stop when their maps do. None of 160 flushes has lost a packet since.
+- **Only the news of a flush mends a detour.** The check every 5 s could come first, and built the whole queue again, which stalled its streams. It now mends only the rule.
+
 ## Offloading
 
 The program counts the packets that it finds with no class, and tells forwarded ones from a local raw socket's. So 8 kbps of them are now enough, where 200 were needed. Until the verdict, they are held to their flows' classes.
@@ -50,7 +57,7 @@ Letting the next relay judge alone was rejected, since a report that is lost loo
 | in software | 2.5 | 5 to 15 |
 | in hardware | 2.6 | 5 to 15 |
 | 35 kbps that are forwarded past the rules | 1.9 | never |
-| unseen by any counter of the home | 3.7 | never |
+| unseen by any counter of the home | 4.2 | never |
 
 Each is one run of `tests/radio/linux/test_unshaped.py -rP`. They imitate offloading with raw sockets, a tc filter, and a bridge that forges the home's frames. No real offloading device has been tried.
 

@@ -159,6 +159,20 @@ def test_a_flush_that_no_relay_mends_leaves_nobody_under_its_last_pace_once_its_
     bench.run(story)
 
 
+def test_a_check_just_after_a_flush_leaves_the_queue_in_place(bench, device, caplog):
+    async def story(enforcer):
+        enforcer.resume([session(1000)])
+        await applied(enforcer)
+        await send_ten(traffic := bench.traffic())
+        bench.here.run("nft flush ruleset")
+        await enforcer._check_queues()
+        await applied(enforcer)
+        await send_ten(traffic)
+        assert bench.sent_bytes(class_id(STREAMS.start), device) >= 24_000 and "built again" not in caplog.text
+
+    bench.run(story)
+
+
 def test_a_relay_leaves_no_hook_that_would_keep_sqm_from_starting(bench, device):
     bench.run(applied)
     assert "clsact" not in bench.qdiscs()

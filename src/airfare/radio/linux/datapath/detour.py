@@ -49,6 +49,8 @@ class Detour:
         self.device, self.entrance = f"af_{_suffix(interface)}", entrance_of(interface)
         self._interface, self._channel = interface, channel
         self._table = Table(f"netdev {self.device}")
+        self.lacks_rule = False  # as of the last `is_broken`
+        self._missed_at: int | None = None  # the table's loads by then, if so
         self._needs_entrance = True  # Without eBPF no gate can run, and packets go straight to our device.
 
     @property
@@ -79,13 +81,19 @@ class Detour:
     async def renew_lease(self) -> None:
         await self._table.renew(LEASE)
 
-    async def in_use(self) -> bool:
-        """A chain can outlive its interface, and is then hooked to none."""
-        is_hooked = await self._table.is_hooked_to("detour", primary_name(self._interface))
+    async def is_broken(self) -> bool:
+        """Whether it needs more than `mend_rule`, which puts right a flush without disturbing the queue.
+
+        A chain can outlive its interface, and is then hooked to none. That shows as a second miss with no load between.
+        """
         has_devices = await is_up(self._channel, self.device) and (
             not self._needs_entrance or await self._has_entrance()
         )
-        return is_hooked and has_devices and not await self._table.has_other_rules()
+        loads = self._table.loads
+        is_hooked = await self._table.is_hooked_to("detour", primary_name(self._interface))
+        self.lacks_rule = not is_hooked or await self._table.has_other_rules()
+        before, self._missed_at = self._missed_at, loads if self.lacks_rule else None
+        return not has_devices or self._table.failing or (self.lacks_rule and before == loads)
 
     async def remove(self) -> None:
         """In this order, or packets would be sent to a device that is gone."""

@@ -198,9 +198,10 @@ class Queue:
         with contextlib.suppress(OSError):
             landmarks = {self._landmarks.control, self._landmarks.root, self._landmarks.open}
             counts = await self._read(list(landmarks))
-            if len(counts) < len(landmarks) or (self._is_detoured and not await self._detour.in_use()):
+            if len(counts) < len(landmarks) or (self._is_detoured and await self._detour.is_broken()):
                 self._note_removal(held)
                 return
+            self._doubts_detour |= self._is_detoured and self._detour.lacks_rule
             await self._check_classes(held)
             if self._safeguard and await self._safeguard.is_disturbed():
                 self._note_removal(held)

@@ -82,7 +82,7 @@ class Table:
         self._channel = channel or Channel(NETFILTER)
         self._loaded: Ruleset | None = None
         self._sets: dict[str, HeldSet] = {}
-        self._loads = 0  # counts each beginning and each end of a run of `nft`
+        self.loads = 0  # counts each beginning and each end of a run of `nft`
         self._fingerprint: int | None = None  # of the kernel's rules, just after the last of those runs
         self._needs_repair = False
 
@@ -134,16 +134,16 @@ class Table:
 
     async def check(self) -> None:
         """Has the next `apply` put back rules or elements that have vanished, or try again where it has failed."""
-        loaded, loads = self._loaded, self._loads
+        loaded, loads = self._loaded, self.loads
         if loaded is None:
             self._needs_repair = self.failing
             return
         with contextlib.suppress(OSError):
             found = await self._channel.read(self._requests.count_rules)
-            is_settled = loads == self._loads and loads % 2 == 0
+            is_settled = loads == self.loads and loads % 2 == 0
             self._needs_repair |= is_settled and found < sum(len(chain.rules) for chain in loaded.chains.values())
             is_disturbed = await self.has_other_rules() or await self._lacks_elements(loaded)
-            self._needs_repair |= is_disturbed and is_settled and loads == self._loads
+            self._needs_repair |= is_disturbed and is_settled and loads == self.loads
         if self._needs_repair:
             self._note_missing()
 
@@ -214,13 +214,13 @@ class Table:
         self._loaded, self.complaint = wanted, ""
 
     async def _load(self, lines: Iterable[str]) -> None:
-        self._loads += 1
+        self.loads += 1
         try:
             await run("nft -f -", lines)
             with contextlib.suppress(OSError):  # The next check then has the table loaded again.
                 self._fingerprint = await self._channel.read(self._requests.fingerprint)
         finally:
-            self._loads += 1
+            self.loads += 1
 
     async def _commit(self, requests: Sequence[Request]) -> None:
         if requests:

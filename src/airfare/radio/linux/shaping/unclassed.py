@@ -21,7 +21,7 @@ from airfare.radio.linux.datapath.queue import Landmarks
 from airfare.radio.linux.datapath.ruleset import MESH, Chain, NamedSet, Ruleset
 from airfare.radio.linux.shaping.classes import CONTROL, OPEN, RESOLUTION, ROOT, UNCLASSED
 from airfare.radio.linux.shaping.lanes import fleeting_set
-from airfare.radio.linux.shaping.rules import HEADERS, HOOK_PRIORITY, NOT_OUR_CLASS
+from airfare.radio.linux.shaping.rules import HEADERS, HOOK_PRIORITY, NOT_OUR_CLASS, while_intact
 from airfare.radio.linux.shaping.tickets import TICKETS, ticket_id, ticket_span
 
 FLAG = MAJOR << 24  # in a mark that holds a class
@@ -73,10 +73,10 @@ def keeping_rules(detoured: tuple[str, ...]) -> Ruleset:
     chains = {
         "before_ours": Chain(before, f"postrouting priority {HOOK_PRIORITY - 1}"),
         "after_ours": Chain(after, f"postrouting priority {HOOK_PRIORITY + 20}"),
-        "after_all": Chain(last, "postrouting priority 1000"),  # A later chain may have replaced our class.
         "exchange": Chain([_exchanging(1 << place) for place in range(CLASS_BITS)]),
     }
-    return Ruleset(chains, sets | {"detoured": NamedSet.of_interfaces(detoured)})
+    after_all = while_intact("after_all", last, "postrouting priority 1000")  # A later chain may replace our class.
+    return Ruleset(chains, sets | {"detoured": NamedSet.of_interfaces(detoured)}) | after_all
 
 
 def _exchanging(bit: int) -> str:
