@@ -43,6 +43,8 @@ Both showed only when that test was repeated on overloaded cores.
 - **A flush is atomic for packets.** It is not. The maps look empty at once, and the chains go on running until each is unhooked. A stream's packets were given a lane in between, and the program remembered that until the rules were back. Five of 54 flushes lost one or two base packets. The classifier's chains are now reached through a map, so they stop when their maps do. None of 160 flushes has lost a packet since.
 - **Only the news of a flush mends a detour.** The check every 5 s could come first, and built the whole queue again, which stalled its streams. It now mends only the rule.
 
+Checking the classifier's table last also exposed an older race. A check that fell between the transactions of a large change missed the elements that were yet to come, and had the whole table loaded again, in 20 of 30 runs with 1,000 streams. Such a check now counts for nothing.
+
 ## Offloading
 
 The program counts the packets that it finds with no class, and tells forwarded ones from a local raw socket's. So 8 kbps of them are now enough, where 200 were needed. Until the verdict, they are held to their flows' classes.

@@ -82,8 +82,8 @@ class Table:
         self._channel = channel or Channel(NETFILTER)
         self._loaded: Ruleset | None = None
         self._sets: dict[str, HeldSet] = {}
-        self.loads = 0  # counts each beginning and each end of a run of `nft`
-        self._fingerprint: int | None = None  # of the kernel's rules, just after the last of those runs
+        self.loads = 0  # counts each beginning and each end of a run of `nft`, or of several transactions
+        self._fingerprint: int | None = None  # of the kernel's rules, just after the last run of `nft`
         self._needs_repair = False
 
     @property
@@ -200,27 +200,27 @@ class Table:
     async def _change(self, loaded: Ruleset | None, wanted: Ruleset) -> None:
         self._sets = {name: self._sets.get(name) or HeldSet() for name in wanted.sets}
         changes = {name: self._sets[name].follow(each) for name, each in wanted.sets.items()}
-        if loaded and loaded.has_rules_of(wanted):
-            parts = in_transactions(changes)
-        else:  # A chain can go only with the last element that leads to it.
-            first, *parts = in_transactions(changes, deletes_at_once=True)
-            await self._load(script(self._name, loaded, wanted, first))
-        for part in parts:
-            requests: list[Request] = []
-            for name, change in part.items():
-                requests += self._requests.delete(name, list(change.stale.values()))
-                requests += self._requests.add(name, list(change.fresh.values()))
-            await self._commit(requests)
-        self._loaded, self.complaint = wanted, ""
+        has_same_rules = bool(loaded and loaded.has_rules_of(wanted))
+        parts = in_transactions(changes, deletes_at_once=not has_same_rules)  # A chain goes with the last way to it.
+        takes_steps = len(parts) > 1 or not has_same_rules  # A check in between would miss what is yet to come.
+        self.loads += takes_steps
+        try:
+            if not has_same_rules:
+                await self._load(script(self._name, loaded, wanted, parts.pop(0)))
+            for part in parts:
+                requests: list[Request] = []
+                for name, change in part.items():
+                    requests += self._requests.delete(name, list(change.stale.values()))
+                    requests += self._requests.add(name, list(change.fresh.values()))
+                await self._commit(requests)
+            self._loaded, self.complaint = wanted, ""
+        finally:
+            self.loads += takes_steps
 
     async def _load(self, lines: Iterable[str]) -> None:
-        self.loads += 1
-        try:
-            await run("nft -f -", lines)
-            with contextlib.suppress(OSError):  # The next check then has the table loaded again.
-                self._fingerprint = await self._channel.read(self._requests.fingerprint)
-        finally:
-            self.loads += 1
+        await run("nft -f -", lines)
+        with contextlib.suppress(OSError):  # The next check then has the table loaded again.
+            self._fingerprint = await self._channel.read(self._requests.fingerprint)
 
     async def _commit(self, requests: Sequence[Request]) -> None:
         if requests:
