@@ -54,6 +54,11 @@ older ones use older names, and their figures are of the commits that they name.
 | [prices-between-relays](prices-between-relays.md) | How do households share air that several relays use? | Each radio keeps a price, and each path's sum goes back to the gate. One evening of five is worse than before. |
 | [counting-each-link](counting-each-link.md) | How quickly can a relay with several neighbours measure an overload? | In about a second, from a tap that counts each link. First floods and later tries still cost base packets. |
 | [room-for-households](room-for-households.md) | Why did films freeze beside a stream, and air idle under new downloads? | Upper layers now leave films and calls a fair share, and demands give notice of a download's descent. |
+| [minimums-and-equal-shares](minimums-and-equal-shares.md) | From whom may a minimum take? | Only from a household that has filled an equal share in a trial. |
+| [households-on-the-wrong-link](households-on-the-wrong-link.md) | How is a misfiled household found? | Its delay rises and falls with its real link's. |
+| [calls-in-a-fade](calls-in-a-fade.md) | What keeps a call whole beside streams, floods and uploads? | Room from upper layers, and sure rates that fit the link. |
+| [fades-behind-a-towers-relay](fades-behind-a-towers-relay.md) | How does a gateway learn of them? | From that relay's beacons. |
+| [classes-for-thousands](classes-for-thousands.md) | When does a household get its classes? | Each when it has traffic. |
 | [a-stated-tree](a-stated-tree.md) | How does one gateway tell a tower's queue from a sector's? | By which households wait. |
 | [trying-the-new-gate](trying-the-new-gate.md) | What did the gate, the tree and their tools do for a new user? | Video gains in fades, and hardly when it is dry. It lists the faults that were found. |
 | [a-history-in-blocks](a-history-in-blocks.md) | How does a year of 3,000 households fit in 1 GB? | In compressed blocks of 64, by the minute, the hour and the day. |
