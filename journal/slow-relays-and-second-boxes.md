@@ -76,3 +76,26 @@ The quick search has a beam of 24 and no repacking. A trial of it took 9,000 cal
 Twelve other meshes all reach the optimum on a sixtieth of a core, and ten of them on a 120th. In these runs no relay had another's solution, which the simulator's cache otherwise allows.
 
 **What is left.** Below a hundredth of a core, every stage is late. A steward surveys its zone only every 6 s, so it finds the air still up to 12 s late, and bulletins take 10 s to spread. Starts are late at that speed too.
+
+## Fewer probes to a starved relay
+
+Among 60 slow relays, a hub's steps grew until it fell silent. We had blamed ordinary mail, and [a patch](experiments/fewer-datagrams-to-a-starved-relay.patch) against that had gained little. A count of what the hub read showed that up to half was urgent probes. One long step made it late, so all its neighbours probed it several times a round trip, and that made its next step longer.
+
+| runs that stall a stream | 12 ms an event | 16 ms | longest step at 12 ms |
+| --- | --- | --- | --- |
+| before | 6 of 6 | not run | 8.2 s |
+| one ordinary datagram in a step, or in 0.5 s | 4 of 6 | not run | 6.6 s |
+| one in two steps, or in 2 s | 2 of 6 | not run | 3.3 s |
+| only one plain probe for each round trip | 2 of 6 | 5 of 6 | 4.3 s |
+| **such probes, and one datagram in a step and a half, or in 1 s** | 1 of 9 | 4 of 9 | 1.2 s |
+
+At 8 ms, 4 runs of 40 used to stall, and one still did. There the hub's steps went from 0.33 to 0.84 and 1.05 s, and each datagram told only of the step before its own. With the present step counted too, none of the 40 did. That does not show that none can, so the tests only check that steps stay short at 12 ms, and expect stalls at 20 ms. Late answers at 12 ms fell from 50 a run to 35.
+
+**Not built.** A relay could send its heartbeats before it has read all that waits. But a preemption may be among the unread datagrams, so a heartbeat would promise what the relay cannot know, and the leases would end all the same once it was 2 s behind.
+
+**What is left.** Steps no longer run away, but settle at 1.0 to 1.6 s with 16 ms an event. In the stall that we traced, a neighbour heard nothing for two such steps, probably since one heartbeat was lost. A second copy of each would cost the hub about a tenth of a second a step, and was not tried.
+
+## Two more runs of chaos
+
+- **100096100255** stalls a stream for 12 s. One relay of its route goes in and out of earshot of another zone about twice a second. Twice, a steward came or went just as the last permit was on its way, and all were asked for anew. With other losses, a second stream was still stalled after 12 s, when the run ended. It is the wait that starts have beside such relays, and is not mended. A first trace asked the stewards for their clearances, which made them call the roll, and so showed a different run.
+- **100077100360** was called wrong, since a start seemed squeezed in. Its route had been withdrawn 3 ms before it came, which its home learned at the next reading. The audit found no route while it was pending, and took the load for infinite. The review agreed that nothing was squeezed, and left the audit as it is.

@@ -17,6 +17,7 @@ from airfare_lab.generate import generate
 from airfare_lab.scenario import Control, Crash, Pause, Resume
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Hazards, OneWayLoss, SlowProcessor
+from airfare_lab.simulator.processor import Processor
 from tests.protocol.internals import watch_pulses
 from tests.protocol.meshes import LADDERS, epoch_of, kept_promises, link, mesh, rates, replies, start, wait
 
@@ -235,11 +236,24 @@ def test_relays_that_take_8_ms_for_every_event_are_late_and_not_wrong(seed):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/slow-home-stalls-its-senders.md")
-def test_relays_that_take_8_ms_for_every_event_stall_no_stream_with_any_seed():
-    """About one seed in ten fails. Which ones shifts with the number of datagrams."""
-    for seed in range(3, 43):
-        assert State.STALLED not in states(crowded_villages(0.008, until_s=20, seed=seed).finish())
+@pytest.mark.parametrize("seed", range(3, 9))
+def test_the_steps_of_relays_that_take_12_ms_for_every_event_do_not_grow_until_they_fall_silent(seed, monkeypatch):
+    steps, charge = [], Processor.charge
+
+    def noted(*arguments):
+        steps.append(charge(*arguments))
+        return steps[-1]
+
+    monkeypatch.setattr(Processor, "charge", noted)
+    crowded_villages(0.012, until_s=20, seed=seed).run_until(20)
+    assert MAX_TURN_GAP_S < max(steps) < LONGEST_SILENCE_S
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/slow-relays-and-second-boxes.md")
+def test_relays_that_take_20_ms_for_every_event_stall_no_stream():
+    for seed in range(3, 13):
+        assert State.STALLED not in states(crowded_villages(0.02, until_s=20, seed=seed).finish())
 
 
 def test_a_burst_of_starts_at_a_starved_home_stalls_none_of_the_100_streams_that_run():

@@ -1,7 +1,10 @@
 import pytest
 
 from airfare.model.stream import State
+from airfare_lab.audit import check
 from airfare_lab.scenario import Control, Pause, Resume
+from airfare_lab.simulator import Simulation
+from tests.protocol.meshes import mesh, start
 
 
 @pytest.mark.parametrize(("mbps", "broken"), [(1.1, set()), (1.12, {"refusal"})])
@@ -176,3 +179,11 @@ def test_a_stream_keeps_its_seat_although_it_is_given_a_detour_with_no_room(stor
     story.tell(7, "s", State.PREEMPTED)
     story.start(10, "t", "ab")
     assert story.broken() == {"squeezed"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/slow-relays-and-second-boxes.md")
+def test_a_start_is_not_called_squeezed_in_because_its_route_went_between_two_readings():
+    """The route is withdrawn from 4.647 to 4.704 s, and the home learns of that at 4.7 s. The links are idle."""
+    events = Pause(3.647, "a"), Resume(3.704, "a"), start(4.65, "ac")
+    scenario = mesh(["ab", "bc"], *events, reroute_s=1.0, control=Control(0, 2), fences=True, duration_s=10)
+    assert not check(scenario, Simulation(scenario).finish())

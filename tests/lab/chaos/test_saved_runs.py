@@ -51,3 +51,13 @@ def test_a_home_that_loses_its_disk_with_no_neighbour_in_reach_lists_its_streams
     if broken.keys() - {"driver"}:
         pytest.fail(f"more than the known bug: {broken}")
     assert not broken
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/slow-relays-and-second-boxes.md")
+def test_a_stream_resumes_within_10_s_while_one_of_its_relays_keeps_going_in_and_out_of_another_zones_earshot():
+    for losses_seed in None, 1, 2, 3, 4, 5:
+        broken = play(100096100255, losses_seed).broken
+        if broken.keys() - {"stall", "recovery", "answer", "resume"}:
+            pytest.fail(f"more than the known bug: {broken}")
+        assert not broken
