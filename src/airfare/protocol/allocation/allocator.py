@@ -200,6 +200,7 @@ class Allocator:
                 same = set(group.links) & set(heir.links) if heir and heir.is_planned == group.is_planned else ()
                 for link in (*group.links, *(heir.links if heir else ())):
                     zone.changed |= {} if link in same else link.paths
+            zone.changed |= prices.drop_lapsed(zone.routes.values())
         zone.weigh()
         self._aim(zone.changed)
         for link in self._fallen:

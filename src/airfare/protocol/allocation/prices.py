@@ -119,6 +119,14 @@ def quote(route: Route) -> bool:
     return has_moved
 
 
+def drop_lapsed(routes: Iterable[Route]) -> dict[Path, None]:
+    """Frees the routes that have left their last priced group, and returns their paths, which no survey looks at."""
+    lapsed = [route for route in routes if route.price and not any(group.price for group in route.shares)]
+    for route in lapsed:
+        quote(route)
+    return {path: None for route in lapsed for link in route.links[:1] for path in link.paths if path.route is route}
+
+
 def differ(price: float, other: float, factor: float) -> bool:
     low, high = min(price, other), max(price, other)
     return high > factor * low
