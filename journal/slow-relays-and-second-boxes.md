@@ -95,7 +95,10 @@ At 8 ms, 4 runs of 40 used to stall, and one still did. There the hub's steps we
 
 **What is left.** Steps no longer run away, but settle at 1.0 to 1.6 s with 16 ms an event. In the stall that we traced, a neighbour heard nothing for two such steps, probably since one heartbeat was lost. A second copy of each would cost the hub about a tenth of a second a step, and was not tried.
 
-## Two more runs of chaos
+## More runs of chaos
 
 - **100096100255** stalls a stream for 12 s. One relay of its route goes in and out of earshot of another zone about twice a second. Twice, a steward came or went just as the last permit was on its way, and all were asked for anew. With other losses, a second stream was still stalled after 12 s, when the run ended. It is the wait that starts have beside such relays, and is not mended. A first trace asked the stewards for their clearances, which made them call the roll, and so showed a different run.
 - **100077100360** was called wrong, since a start seemed squeezed in. Its route had been withdrawn 3 ms before it came, which its home learned at the next reading. The audit found no route while it was pending, and took the load for infinite. The review agreed that nothing was squeezed, and left the audit as it is.
+- **100079514095** stayed at 94% of the optimum for 50 s. A regrouping had taken a link out of its only priced group. Surveys look only at groups that are full or priced, so its stream kept the old price until something else changed. Its senders are now told at the regrouping. This had nothing to do with the run's starved stewards, and two streams on a bench show it.
+- **79510048** answered a start after 16 s. Its home had restarted, and remembered a rival that had gone out of earshot meanwhile, on an island that no route reached. That rival may have seats, so the wait is right.
+- **100079011113** left a stream stalled as 100096100255 does. In **100079003000** no earshot changed, but a senior relay restarted and paused, and stewards then came and went for 14 s. Each voided the stream's permits. Neither is mended.

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from airfare_lab.audit import check
 from airfare_lab.chaos.trial import load_trial
-from airfare_lab.scenario import Crash, Restart
+from airfare_lab.scenario import Crash, Hearing, Restart
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Habits, Hazards
 from tests.lab.chaos.lateness import check_promises, replay
@@ -53,6 +53,13 @@ def test_a_start_that_fits_in_fairly_full_air_is_answered_in_time_after_a_power_
     links = [link("ab", 1.15), link("cb", 1.15), link("aw", channel=2)]
     _, answer = replies(Simulation(mesh(links, start(0, "ab"), *power_cut, start(11.2, "cb", "new"))).finish())
     assert answer.result == "ok" and answer.t <= 11.2 + 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/slow-relays-and-second-boxes.md")
+def test_a_start_is_answered_in_time_although_a_rival_went_out_of_reach_while_its_home_was_off():
+    events = Crash(10, "a"), Restart(11, "a"), start(11, "ab")
+    scenario = mesh(["ab", "xy"], *events, hears=(Hearing("a", "x", 1, ((0, 10.5),)),))
+    assert replies(Simulation(scenario).finish())[0].t <= 11 + 10
 
 
 @pytest.mark.slow
