@@ -206,7 +206,6 @@ class Path:
 
     __slots__ = (
         "_highest_path_price", "advised", "asked_at", "blocked_in", "born_at", "cause", "ceiling", "curve",
-        "cut_arrives_at",
         "declined_at", "facts", "has_queued", "has_turn", "highest_price", "is_inherited", "is_pinned", "is_planned",
         "is_superseded", "kept", "limit", "obstacle", "preemptions", "proposed", "radio_limit", "rank", "route",
         "ruling", "scouts", "stream", "target", "thin_to", "tolls", "uncleared_since", "waits_since",
@@ -223,7 +222,6 @@ class Path:
         self.target = 0  # the layers that it is to have, once the commit rule lets it
         self.is_pinned = False  # to its base layer, whatever its target, until an overload is known to have ended
         self.kept = 0  # as of the last count
-        self.cut_arrives_at = -math.inf  # at its sender, of the last one
         self.is_planned = False  # whether any of its groups is
         self.obstacle = Obstacle.NONE
         self.blocked_in: Group | None = None

@@ -70,6 +70,14 @@ class Readings:
                 return
             yield at, earlier
 
+    def falls_after(self, start: float) -> Iterator[float]:
+        """Yields the time of each, latest first."""
+        for (at, kbps), (_, earlier) in pairwise(reversed(self._changes)):
+            if at <= start:
+                return
+            if kbps < earlier:
+                yield at
+
     def lowest_in_fading(self, start: float) -> float:
         """Returns its lowest capacity from that time on. A dip that ended in one large step was a one-off."""
         lowest = later = math.inf
