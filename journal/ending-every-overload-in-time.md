@@ -3,7 +3,16 @@
 **The problem.** Six known wrong answers were overloads that outlasted 2 s, and a seventh had no mark. [Earlier rules](deadlines-for-cuts.md) had given every stream a deadline, but each left an exception where keeping it seemed too dear.
 The aim was one rule with no exception: **at a stream's last moment, whoever cannot be sure that the overload will end takes the cut that is sure to end it.** This page says what each exception really cost, and what is left.
 
-All figures are from the simulator, with one run for each seed. The towns have 150 relays and 75 streams, and are cut short at 70 s (seeds 1 and 2). Runs of nearly the same code differ by about 0.03 of picture there, and once by 0.09.
+All figures are from the simulator, with one run for each seed. The towns have 150 relays and 75 streams, and are cut short at 70 s (seeds 1 to 3). Runs of nearly the same code differ by about 0.03 of picture there, and once by 0.09.
+
+## What it costs
+
+| | evenings of 120 relays: picture | switches a minute | control, kbps | towns 1 to 3: picture | switches a minute |
+| --- | --- | --- | --- | --- | --- |
+| before | 0.977, 0.970 | 1.8, 2.0 | 5.0, 4.8 | 0.908, 0.679, 0.906 | 3.5, 7.3, 4.7 |
+| all the rules below | 0.978, 0.972 | 2.0, 2.1 | 5.4, 5.3 | 0.890, 0.730, 0.915 | 5.5, 8.9, 5.0 |
+
+So the picture is the same within the noise, and a town has a quarter more switches. The second row also has other changes of the same day. While every reading that might overload was urgent, the second evening took 5.8 kbps.
 
 ## Pinning in every overload (W15)
 
@@ -19,7 +28,7 @@ The exact rule had cost a town a tenth of its picture, and we had blamed real ov
 | and a margin of 1, 2 or **3** deviations | 0.633, 0.710, **0.729** | 7.0, 6.2, **5.0** | 221, 96, **111** | 0.86, 0.33, **0.16** |
 
 The fourth row gave the cause away: it had hundreds of pins and almost no overload. A steward dated a cut at its arrival, but a raise at once. So when it lifted a pin whose cut was still travelling, it counted those layers twice, saw an overload in the past, and pinned again.
-Dating both at their arrival won back the picture. That let a junior steward wait too long when a raise crossed a fall, so a raise now counts at once unless its own stream's cut is still on the way. The margin then won back the switches. It applies only where an overload would pin, and never in still air.
+Dating both at their arrival won back the picture. That let a junior steward wait too long when a raise crossed a fall. We first counted a raise at once again, unless its own stream's cut was on the way, but town 2 then had 236 pins and a picture of 0.62. Such an overload is now dated from the fall. The margin then won back the switches. It applies only where an overload would pin, and never in still air.
 
 We also tried dating cuts without the 0.05 s that they may be late by. A steward then saw moments at which a sinking group fitted, which it never did.
 
@@ -50,6 +59,10 @@ The streams on the faded link can always make room, though. So a stream whose pr
 | --- | --- |
 | The lowest rank gives way at its own last moment. | A far stream gave way needlessly, before the news that a stand-in had been quicker. It now waits until the nearest sufficient streams have no more time. |
 | Any stream whose contact does not answer is a straggler. | 19 tests had needless preemptions, since that stream's own steward had stopped it. Only starts are now. |
+| Any steward makes room, dated from the first of several falls. | Three of 2,000 runs of chaos had needless preemptions. Only the steward at the fade does so now, for a sender over 0.6 s away, and dated from the latest deep fall. |
+
+On fresh seeds of the sweep, no overload was late in 300 runs with a dying steward, nor in 100 each with no fault, a second fall or a burst of loss. One of 100 with a paused relay was late, and was not traced.
+Five of those 700 runs had a preemption out of rank. In the one that we traced, a stand-in had to decide 0.3 s before it could hear that its steward had been in time.
 
 For W14 we drew 200 runs, with ways round of four and nine hops, a crowded or slow relay, either rank higher, and the fade 0.3 to 1.5 s after the loss.
 
@@ -77,6 +90,20 @@ Senders already fall to their base layers when a heartbeat is late. So a home wh
 
 The second row also needed a guard that sorts its layers with fewer calls, and sends its cuts in slices. The first version ended the arrears too soon, since cuts that came in a quiet moment were queued as ordinary work.
 **The last row stays wrong.** A preemption names its stream, so the home must rank them all and tell each one. Senders that knew their ranks could be sent one threshold.
+
+## Three fades on two cores (W11)
+
+`make outside SEED=232027 ARGS=bad-air` on two cores again had no late overload, in 51 faults. It had one preemption out of rank, two late starts, and 94.6% of the optimum for a few seconds, which were not traced.
+But the simulator shows such overloads, with 24 relays, 60 streams, and three deep fades within half a second (`test_slow_valleys.py`).
+
+| time for each event | late overloads | the longest, s |
+| --- | --- | --- |
+| 2 ms | 1 of 12 | 2.1 |
+| 5 ms | 4 of 8 | 2.5 |
+| 10 ms | 4 of 4 | 5.6 |
+
+In the runs that we traced, a preemption waited for processors. In one it was decided after 0.5 s, by the stream's own home, and reached the sender 1.6 s later. So W11 is probably what is left of W22, and the two now share a line.
+`experiments/rush-preemptions.patch` gives preemptions a slice of their own in every step. It brought one of five late runs in time, which did not pay for a third kind of priority.
 
 ## A paused relay on the eighth hop
 

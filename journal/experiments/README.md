@@ -71,6 +71,7 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 | `leases-for-both-directions.patch` | a lease on a slow route needs both directions of each link | [a-stale-rate-on-slow-hops](../bugs/a-stale-rate-on-slow-hops.md) |
 | `wider-margins-for-a-late-end.patch` | a cut's margin widens when a fall puts the overload's end past its deadline | [cutting-at-once](../cutting-at-once.md) |
 | `preempt-without-waiting.patch` | no preemption waits for a roll call, or for the other end of a link | [cutting-at-once](../cutting-at-once.md) |
+| `rush-preemptions.patch` | a slow relay passes preemptions on ahead of its other urgent work | [ending-every-overload-in-time](../ending-every-overload-in-time.md) |
 | `a-long-stand-in.patch` | a relay that stands in after a warning stays steward for 20 s | [a-rooftops-rules-in-the-lab](../a-rooftops-rules-in-the-lab.md) |
 | `settle-early.patch` | the Linux radio ends its first wait once every remembered neighbour has answered | [a-recovery-costs-what-has-changed](../a-recovery-costs-what-has-changed.md) |
 
