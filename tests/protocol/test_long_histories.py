@@ -4,16 +4,18 @@ from collections import Counter
 
 import pytest
 
-from airfare.model.stream import Cap, Result, State
+from airfare.model.stream import Cap, Result, Start, State, Stop, Stream
 from airfare.protocol.constants import RESUME_S
-from airfare.protocol.ledger.constants import REMEMBER_S
+from airfare.protocol.ledger.constants import FOUNDING_S, REMEMBER_S
+from airfare.protocol.ledger.pipe import batches
 from airfare.protocol.ports import Send, Write
 from airfare.protocol.relay import Relay
+from airfare.protocol.wire import Page
 from airfare_lab.scenario import Pause, Resume
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import SlowProcessor
 from tests.protocol.gateways import CALL_S, HUBS, ROOFS, off, remember_stops, valley
-from tests.protocol.meshes import ask, start, wait
+from tests.protocol.meshes import LADDERS, ask, entries_of, replies, start, wait
 
 pytestmark = pytest.mark.slow
 
@@ -105,6 +107,57 @@ def test_a_replica_that_is_slow_to_send_a_long_ledger_keeps_its_place():
     remember_stops(simulation, 20_000)
     simulation.run_until(FAULT_AT + 25)
     assert simulation.relay("g").status().replicas == tuple(HUBS[:7])
+
+
+def test_a_lost_ledger_is_fetched_about_once_although_streams_are_stopped_meanwhile():
+    """The stops make many of the home's buckets differ from those of all its replicas."""
+    simulation = gateway(400, 6000, *off("g", FAULT_AT, FAULT_AT + 1, "empty"))
+    simulation.run_until(FAULT_AT - 0.01)
+    receipts = {name: sender.follower.receipt for name, sender in simulation.hosts["g"].senders.items()}
+    simulation.run_until(FAULT_AT + 1.01)
+    for name in list(receipts)[::20]:
+        simulation.hosts["g"].ask(Stop(name, receipt=receipts[name]), lambda _: None)
+    pages = {}
+
+    def note(host, output):
+        if isinstance(output, Send) and "g" in output.to:
+            pages.update({(host.name, page.number): len(page.data) for page in entries_of(Page, output.datagram)})
+
+    simulation.watch(note)
+    wait(simulation, 5)
+    assert running(simulation) == 380
+    rows = simulation.relay("g")._copies.of("g").rows.values()
+    assert 0 < sum(pages.values()) < 1.5 * sum(map(len, batches(rows)))
+
+
+def test_a_restarted_gateway_opens_its_streams_paths_before_it_takes_in_its_stops():
+    simulation = gateway(100, 10_000, *FAULTS["a crash"])
+    simulation.run_until(FAULT_AT + 1)
+    while not (simulation.hosts["g"].relay and simulation.relay("g").crossings()):
+        wait(simulation, 0.002)
+    assert simulation.relay("g").ended_streams < 1000
+    wait(simulation, 1)
+    assert simulation.relay("g").ended_streams == 10_001
+
+
+def test_a_start_founds_no_panel_while_the_replicas_are_still_sending_a_lost_ledger():
+    simulation = Simulation(
+        valley(*off("g", FAULT_AT, FAULT_AT + 1, "empty"), start(FAULT_AT + 1.1, "gM"), duration_s=60)
+    )
+    remember_stops(simulation, 20_000)
+    simulation.run_until(FAULT_AT)
+    simulation.slow_down(SlowProcessor("g", FAULT_AT + 0.5, call_s=3 * CALL_S))
+    (reply,) = replies(simulation.finish())
+    assert reply.result is Result.OK and reply.t > FAULT_AT + 1 + FOUNDING_S
+    assert len(simulation.relay("g")._copies.of("g").panels) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/a-gateway-that-recovers-in-time.md")
+def test_old_stops_leave_room_for_starts_after_a_lost_disk(monkeypatch):
+    monkeypatch.setattr("airfare.protocol.sessions.constants.MAX_REMEMBERED", 100)
+    simulation = gateway(0, 100, *off("g", REMEMBER_S - 100, REMEMBER_S - 99, "empty"))
+    simulation.run_until(REMEMBER_S + 200)
+    assert ask(simulation, "g", Start(Stream("new", "M", LADDERS["news"], asked_at=1))).result is Result.OK
 
 
 class TimedRelay(Relay):
