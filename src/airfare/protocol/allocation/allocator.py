@@ -263,8 +263,9 @@ class Allocator:
         self._preempted = shut_out(self._overloads.sinking)
         if self._overloads.note_preemptions(now, [group for path, group in self._preempted.items() if path.kept]):
             self._preempted = shut_out(self._overloads.sinking)
+        fades = {group: preemption.one_sided_fade(group, now) for group in dict.fromkeys(self._preempted.values())}
         for path, group in list(self._preempted.items()):
-            if path not in before and path.kept and now < (due := self._may_await_news_until(now, path, group)):
+            if path not in before and path.kept and now < (due := self._may_await_news_until(now, path, group, fades)):
                 del self._preempted[path]
                 self._alarm.by(due)
         self._preempted |= self._substitutes(now)
@@ -290,7 +291,9 @@ class Allocator:
         self._alarm.within(c.TICK_S)
         return self._listener.heard_at(link)
 
-    def _may_await_news_until(self, now: float, path: Path, group: Group) -> float:
+    def _may_await_news_until(
+        self, now: float, path: Path, group: Group, fades: dict[Group, tuple[float, float]]
+    ) -> float:
         """Returns how long a preemption can wait for news that may shut out a larger stream of a higher rank instead.
 
         A new steward has yet to hear from some rivals. Any steward hears of a fade from one end of its link first.
@@ -300,7 +303,7 @@ class Allocator:
         due = self._overloads.inherited_fall_at + slack_s
         if now < due and not (self._has_fallen_again(group) or self._knows_all_rivals_of(path)):
             return due
-        fell_at, heard_by = preemption.one_sided_fade(group, now)
+        fell_at, heard_by = fades[group]
         began_at = min(fell_at, self._overloads.began_at(group))
         return min(heard_by, began_at + slack_s - path.facts.delay_s)  # which leaves time for a second preemption
 

@@ -8,6 +8,7 @@ import math
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 from operator import attrgetter, itemgetter
+from typing import NamedTuple
 
 from airfare.protocol.allocation.books import Group, Link, Path, Stream, paths_in
 from airfare.protocol.allocation.constants import (
@@ -29,6 +30,11 @@ class _Stop:
     is_of_a_start: bool
 
 
+class _Fall(NamedTuple):
+    at: float
+    is_nearest: bool  # whether this steward is the one to make room for it
+
+
 class Stragglers:
     def __init__(self, wake_by: Callable[[float], None]) -> None:
         self._wake_by = wake_by
@@ -39,9 +45,12 @@ class Stragglers:
         """Returns the paths that must give way for any of those that are preempted or refused, each with its group."""
         holding, earlier = [path for path in stopped if path.facts.held], self._stops
         self._stops = {path.stream: earlier[path.stream] for path in holding if path.stream in earlier}
+        falls: dict[tuple[Group, ...], _Fall] = {}  # Hundreds of streams may stop at once, and each takes a search.
         for path in holding:
             if path.stream not in self._stops and (path.facts.takes_rulings or not path.facts.standing):
-                self._stops[path.stream] = _stop(now, path, inherited_fall_at)
+                if (groups := tuple(path.route.shares)) not in falls:
+                    falls[groups] = _latest_fall(now, groups, inherited_fall_at)
+                self._stops[path.stream] = _stop(now, path, falls[groups])
         stops = {path: self._stops[path.stream] for path in holding if path.stream in self._stops and _runs(path)}
         late = {path: stop.began_at for path, stop in stops.items() if self._straggles(now, path, stop)}
         chosen: dict[Path, Group] = {}
@@ -92,13 +101,12 @@ class Stragglers:
         return enough_of([*stopping, *sorted(in_reach, key=attrgetter("rank"), reverse=True)])
 
 
-def _stop(now: float, path: Path, inherited_fall_at: float) -> _Stop:
-    """Dates a stop by the latest deep fall, or else the latest fall. A start is refused before it sends.
+def _latest_fall(now: float, groups: Iterable[Group], inherited_fall_at: float) -> _Fall:
+    """Returns the latest deep fall in these groups, or else the latest fall.
 
     A guard stands in for a steward that its streams do not cross. It is then the quicker, and the one to make room.
-    A near sender that is stopped late has waited for other news, and another stream's stop would be no surer.
     """
-    facts, links = path.facts, [link for group in path.route.shares for link in group.links]
+    links = [link for group in groups for link in group.links]
     falls = [(link.readings.dropped_at, link) for link in links if link.readings.dropped_at > now - REACTION_S]
     falls = falls or [(link.changed_at, link) for link in links if now - REACTION_S < link.changed_at <= now]
     fell_at, fallen = max(falls, key=itemgetter(0), default=(now, None))
@@ -106,6 +114,15 @@ def _stop(now: float, path: Path, inherited_fall_at: float) -> _Stop:
     if inherited_fall_at > now - REACTION_S:
         is_new = any(at > inherited_fall_at + OTHER_WAY_S and link.readings.dropped_at == at for at, link in falls)
         fell_at, is_nearest = (fell_at, is_nearest) if is_new else (inherited_fall_at, True)
+    return _Fall(fell_at, is_nearest)
+
+
+def _stop(now: float, path: Path, fall: _Fall) -> _Stop:
+    """Dates a stop by its fall. A start is refused before it sends.
+
+    A near sender that is stopped late has waited for other news, and another stream's stop would be no surer.
+    """
+    facts, (fell_at, is_nearest) = path.facts, fall
     is_ours = (
         is_nearest and facts.delay_s > REACTION_S - FIRST_CUT_BY_S and facts.standing and not facts.obstacle_elsewhere
     )
