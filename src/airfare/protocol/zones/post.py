@@ -108,7 +108,6 @@ def _must_cross(letter: Letter, peer: Peer) -> bool:
 def _hand_over(letter: Letter, peer: Peer) -> Lane:
     lane = peer.lane(Topic.MAIL)
     lane.forget_acknowledged()
-    urgency = Urgency.URGENT if _must_cross(letter, peer) and not letter.is_flooded else letter.urgency
     slot = lane.feed.head % c.LETTERS_IN_FLIGHT
-    lane.feed.put(replace(letter, slot=slot, hops_left=letter.hops_left - 1), urgency)
+    lane.feed.put(replace(letter, slot=slot, hops_left=letter.hops_left - 1), letter.urgency)
     return lane
