@@ -50,6 +50,8 @@ The proof covers only what no surviving copy could have prevented, and we wasted
 | before, s | 2.15 | 2.31 | 2.49 |
 | now, s | 1.75 | 1.93 | 2.08 |
 
+On simulated 802.11, the repeats took a lossy village's control traffic from 0.22 of its air to 0.37. A relay in crowded air now repeats nothing, which gives 0.29, and 0.23 against 0.27 with another seed. So the bound above is not met in crowded air, nor among relays that take turns.
+
 ## Stragglers (a dying steward, and W14)
 
 A stand-in needs six hops to learn of a rival that is three hops away, and three more to reach it. A copy of the books at each guard would save six of those, but would have to follow every start and every fade. We did not build it.
