@@ -10,8 +10,10 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 from aiohttp import WSMessage, WSMsgType
+from aiohttp.test_utils import TestClient, TestServer
 
 from airfare.daemon import api
+from airfare.daemon.config import Tokens
 from airfare.daemon.followers import Followers
 from airfare.model.following import Order
 from airfare.model.stream import QUIET_S, Refresh, Start, Stream
@@ -51,6 +53,24 @@ def test_a_subscription_does_not_wait_behind_hundreds_of_starts(shows_a_version)
         relay.request(now, 1000 + n, Start(Stream(f"s{n}", "b", LADDERS["flat"], 0)))
     relay.request(now, 2000, Refresh("s", simulation.grant("s").version if shows_a_version else None))
     assert 2000 in [output.ticket for output in relay.poll(now) if isinstance(output, Answer)]
+
+
+def test_a_home_tells_its_senders_when_it_is_in_arrears_and_when_it_has_caught_up(tmp_path, monkeypatch):
+    async def run():
+        settings = SimpleNamespace(tokens=Tokens("token"))
+        async with (
+            home_with_a_replica(tmp_path) as (shell, _),
+            TestClient(TestServer(api.api_app(shell, settings, None))) as client,
+        ):
+            websocket, told = await client.ws_connect("/v1/grants", headers={"Authorization": "Bearer token"}), []
+            for is_in_arrears in False, True, False:
+                monkeypatch.setattr(Relay, "is_in_arrears", is_in_arrears)
+                while (bulletin := await websocket.receive_json()).get("in_arrears", False) != is_in_arrears:
+                    pass
+                told.append(bulletin["alive"])
+            return told
+
+    assert asyncio.run(run()) == [True] * 3
 
 
 def test_a_home_that_is_behind_beats_so_often_that_a_step_of_800_ms_stalls_no_sender():
