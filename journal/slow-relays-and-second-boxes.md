@@ -102,3 +102,14 @@ At 8 ms, 4 runs of 40 used to stall, and one still did. There the hub's steps we
 - **100079514095** stayed at 94% of the optimum for 50 s. A regrouping had taken a link out of its only priced group. Surveys look only at groups that are full or priced, so its stream kept the old price until something else changed. Its senders are now told at the regrouping. This had nothing to do with the run's starved stewards, and two streams on a bench show it.
 - **79510048** answered a start after 16 s. Its home had restarted, and remembered a rival that had gone out of earshot meanwhile, on an island that no route reached. That rival may have seats, so the wait is right.
 - **100079011113** left a stream stalled as 100096100255 does. In **100079003000** no earshot changed, but a senior relay restarted and paused, and stewards then came and went for 14 s. Each voided the stream's permits. Neither is mended.
+- **81000054** is the audit's false accusation again: the route went 9 ms before the start came.
+- **100081003139** reported a stall 0.29 s late, after a pause beyond two relays whose steps took up to 0.7 s. Their long steps lengthen the lease, as they do for a crash.
+- **100081011024** answered a start after 25 s, of which 14 came after its two stewards had ceased to be starved. About ten starts were queueing at each. Why they went so slowly is not traced.
+
+## Three tests that passed by their draw
+
+Tests that count calls change with any edit of the code. Three of them failed in turn, and each showed a fault.
+
+- A steward on a sixtieth of a core preempted its last five streams up to 1.7 s late. It had searched the fallen link's 400 paths for each of 101 preemptions, which took 1.4 s. It now does so once. The test still has only a few hundredths of a second to spare, and at 3.2 in place of 3 hundred-thousandths of a second a call it was 0.1 s late.
+- A slow home's steps of 0.55 and 0.97 s made one silence of 1.7 s, since a heartbeat that came due in the first waited through the second. It now goes at the end of the first.
+- A slower home's senders fell to their base layers in a long step, and rose at its end with the cut still queued. They now stay there until the work is done. At twelve speeds from a 200th to a 2,000th of a core, one had an overload of over 2 s before, and none has now.

@@ -61,3 +61,16 @@ def test_a_stream_resumes_within_10_s_while_one_of_its_relays_keeps_going_in_and
         if broken.keys() - {"stall", "recovery", "answer", "resume"}:
             pytest.fail(f"more than the known bug: {broken}")
         assert not broken
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/slow-relays-and-second-boxes.md")
+@pytest.mark.parametrize(
+    ("seed", "promise"),
+    [(100081003139, "stale"), (100081011024, "recovery")],
+    ids=["a pause beyond them stalls its streams in 3 s", "their backlog of starts is answered in time"],
+)
+def test_starved_relays_keep_a_promise_of_time_whichever_datagrams_are_lost(seed, promise):
+    """About one seed in three fails."""
+    for losses_seed in None, *range(1, 20):
+        assert promise not in play(seed, losses_seed).broken
