@@ -50,7 +50,7 @@ The proof covers only what no surviving copy could have prevented, and we wasted
 | before, s | 2.15 | 2.31 | 2.49 |
 | now, s | 1.75 | 1.93 | 2.08 |
 
-On simulated 802.11, the repeats took a lossy village's control traffic from 0.22 of its air to 0.37. A relay in crowded air now repeats nothing, which gives 0.29, and 0.23 against 0.27 with another seed. So the bound above is not met in crowded air, nor among relays that take turns.
+On simulated 802.11, the repeats took a lossy village's control traffic from 0.22 of its air to 0.37. A relay in crowded air now repeats nothing, which gives 0.29, and 0.23 against 0.27 with another seed. So the bound above is not met in crowded air, nor among relays that take turns, and **that stays wrong.** Repeating only on links that carry streams was not tried.
 
 ## Stragglers (a dying steward, and W14)
 
@@ -63,8 +63,9 @@ The streams on the faded link can always make room, though. So a stream whose pr
 | Any stream whose contact does not answer is a straggler. | 19 tests had needless preemptions, since that stream's own steward had stopped it. Only starts are now. |
 | Any steward makes room, dated from the first of several falls. | Three of 2,000 runs of chaos had needless preemptions. Only the steward at the fade does so now, for a sender over 0.6 s away, and dated from the latest deep fall. |
 
-On fresh seeds of the sweep, no overload was late in 300 runs with a dying steward, nor in 100 each with no fault, a second fall or a burst of loss. One of 100 with a paused relay was late, and was not traced.
+On fresh seeds of the sweep, no overload was late in 300 runs with a dying steward, nor in 100 each with no fault, a second fall or a burst of loss. One of 100 with a paused relay was late, because a stand-in left office before its own near stream's last moment. It now decides before that.
 Five of those 700 runs had a preemption out of rank. In the one that we traced, a stand-in had to decide 0.3 s before it could hear that its steward had been in time.
+A last sweep of 120 seeds with each of the five troubles had nine such runs, and three late overloads. One had a second fall that needed a preemption, and one a report that was lost for 0.8 s. **The third stays wrong:** its steward died, and every sender was five hops away, so the stand-in learned of its rivals too late to stop even its own streams. Only the copy of the books would end that.
 
 For W14 we drew 200 runs, with ways round of four and nine hops, a crowded or slow relay, either rank higher, and the fade 0.3 to 1.5 s after the loss.
 

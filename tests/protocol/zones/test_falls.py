@@ -21,6 +21,15 @@ def test_an_overload_ends_in_time_although_the_steward_dies_with_a_late_preempti
     assert "overload" not in broken(seed, "death")
 
 
+def test_a_stand_in_makes_room_for_a_straggler_before_it_leaves_office():
+    assert "overload" not in broken(9332, "pause")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stand-in takes six hops to learn of a rival")
+def test_an_overload_ends_in_time_although_the_steward_dies_and_every_sender_is_five_slow_hops_away():
+    assert "overload" not in broken(12021, "death")
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("trouble", ["none", "death", "second fall"])
 @pytest.mark.parametrize("seed", range(12))

@@ -15,6 +15,7 @@ from airfare.protocol.allocation.constants import (
     ANSWER_PATIENCE_S,
     FIRST_CUT_BY_S,
     LAST_CUT_BY_S,
+    LAST_SUBSTITUTE_S,
     OTHER_WAY_S,
     STRAGGLER_S,
 )
@@ -92,10 +93,13 @@ class Stragglers:
 
         stopping = [path for path in running if path in self._substitutes]
         in_reach = [path for path in running if _can_stop(path) and age_s + path.facts.delay_s <= STRAGGLER_S]
-        if any(self._stops[path.stream].is_of_a_start for path in late) and not enough_of(in_reach):
+        is_for_a_start = any(self._stops[path.stream].is_of_a_start for path in late)
+        if is_for_a_start and not enough_of(in_reach):
             in_reach = list(filter(_can_stop, running))  # That start may never hear, so late is better than never.
         nearest = enough_of(sorted(in_reach, key=lambda path: path.facts.delay_s))
-        if nearest and not stopping and (wait_s := LAST_CUT_BY_S - age_s - nearest[-1].facts.delay_s) > 1e-6:
+        last_s = LAST_CUT_BY_S if is_for_a_start else LAST_SUBSTITUTE_S
+        wait_s = min(LAST_CUT_BY_S - nearest[-1].facts.delay_s, last_s) - age_s if nearest else 0
+        if wait_s > 1e-6 and not stopping:
             self._wake_by(now + wait_s)
             return []
         return enough_of([*stopping, *sorted(in_reach, key=attrgetter("rank"), reverse=True)])
