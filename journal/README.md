@@ -67,7 +67,7 @@ older ones use older names, and their figures are of the commits that they name.
 | [deadlines-for-cuts](deadlines-for-cuts.md) | Why did overloads outlast 2 s? | Cuts depended on a steward, or on being just deep enough. Guards now keep the deadline too, at a cost in picture. |
 | [ending-every-overload-in-time](ending-every-overload-in-time.md) | Why did the last overloads outlast 2 s? | Each deadline had an exception. The dearest came from counting a raise twice, so it could go at little cost. |
 | [riding-out-short-silences](riding-out-short-silences.md) | Must a pause of a second stall a stream? | No. It falls to its base layer first. |
-| [slow-relays-and-second-boxes](slow-relays-and-second-boxes.md) | Must a busy relay, or a second box of its name, stall its streams? | No. Each stream has its own patience, and the box that carries streams keeps the name. |
+| [slow-relays-and-second-boxes](slow-relays-and-second-boxes.md) | Must a busy relay, or a second box of its name, stall its streams? | Seldom. Each stream has its own patience, a starved relay is probed less, and the box that carries streams keeps the name. |
 | [the-ledgers-last-wrong-answers](the-ledgers-last-wrong-answers.md) | How does a confirmed stream keep its rank and its name? | Every saved start is admitted, and the earlier of two streams of one name is renamed. |
 | [evidence-from-the-viewer](evidence-from-the-viewer.md) | What shows that a viewer that ignores pings gets its stream? | Its acknowledgements or reports. |
 | [a-streams-own-evidence](a-streams-own-evidence.md) | What counts when routers and a stream's own packets disagree? | The stream's packets. A doubt leaves it its rate. |

@@ -90,10 +90,11 @@ Among 60 slow relays, a hub's steps grew until it fell silent. We had blamed ord
 | **such probes, and one datagram in a step and a half, or in 1 s** | 1 of 9 | 4 of 9 | 1.2 s |
 
 At 8 ms, 4 runs of 40 used to stall, and one still did. There the hub's steps went from 0.33 to 0.84 and 1.05 s, and each datagram told only of the step before its own. With the present step counted too, none of the 40 did. That does not show that none can, so the tests only check that steps stay short at 12 ms, and expect stalls at 20 ms. Late answers at 12 ms fell from 50 a run to 35.
+With the heartbeats [at the end of a long step](#three-tests-that-passed-by-their-draw), and other changes of that day, 0 runs of 12 stalled at 12 ms and 3 of 12 at 16 ms. There were 44 late answers a run at 12 ms.
 
 **Not built.** A relay could send its heartbeats before it has read all that waits. But a preemption may be among the unread datagrams, so a heartbeat would promise what the relay cannot know, and the leases would end all the same once it was 2 s behind.
 
-**What is left.** Steps no longer run away, but settle at 1.0 to 1.6 s with 16 ms an event. In the stall that we traced, a neighbour heard nothing for two such steps, probably since one heartbeat was lost. A second copy of each would cost the hub about a tenth of a second a step, and was not tried.
+**What is left.** With 16 ms an event, the longest steps take 1.0 to 1.8 s, and in one run of 12 they still ran away, to 4.3 s. In the stall that we traced, a neighbour heard nothing for two such steps, probably since one heartbeat was lost. A second copy of each would cost the hub about a tenth of a second a step, and was not tried.
 
 ## More runs of chaos
 
@@ -105,6 +106,8 @@ At 8 ms, 4 runs of 40 used to stall, and one still did. There the hub's steps we
 - **81000054** is the audit's false accusation again: the route went 9 ms before the start came.
 - **100081003139** reported a stall 0.29 s late, after a pause beyond two relays whose steps took up to 0.7 s. Their long steps lengthen the lease, as they do for a crash.
 - **100081011024** answered a start after 25 s, of which 14 came after its two stewards had ceased to be starved. About ten starts were queueing at each. Why they went so slowly is not traced.
+
+The shared solver and the dropped price left an evening of 100 relays and 90 s as it was, in picture, switches and control traffic. The other changes act only beside a starved relay or a second box, and were not run on an evening.
 
 ## Three tests that passed by their draw
 

@@ -26,3 +26,5 @@ Reading only 32 of them in a turn, as the daemon does with new connections, was 
 
 The stall comes from a hub with 19 neighbours. At the longest turns they send it 74 datagrams a second, which take 60% of its time merely to take in. So each long step makes the next longer: 0.74, 0.79 and then 1.07 s.
 [A patch](../experiments/fewer-datagrams-to-a-starved-relay.patch) sends such a neighbour at most one ordinary datagram in each of its steps. Over 12 seeds, late answers fell from 85 to 54 and the longest step from 2.3 to 1.3 s. The same one seed still stalled, so it is not merged.
+
+That stall is mostly [mended now](../slow-relays-and-second-boxes.md#fewer-probes-to-a-starved-relay).
