@@ -13,7 +13,7 @@ On `storm`, a film from the origin kept 7.85 Mbps of a backup link of 10, and fi
 
 The rule is `model/room.py`, and gates use it too. Only known players and calls count. If every busy household did, each new download would dip a picture for the 8 s that it takes to recognise one.
 
-One run of `storm` on five cores gave a VMAF of 88.9, a worst player of 77.1, no freeze, and downloads of 14.6 Mbps. It also had the change below.
+One run of `storm` on five cores gave a VMAF of 88.9, a worst player of 77.1, no freeze, and downloads of 14.6 Mbps. A second, on a busier machine and with later code, gave 86.9, 72.8, no freeze and 16.0 Mbps. Both also had the change below.
 
 ## Air that idled under new downloads
 
