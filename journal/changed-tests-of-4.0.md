@@ -117,3 +117,46 @@ Some changes were landed although unchanged fault tests then failed, such as the
 - The gate's streams: their starts, caps, stops, ladders, reasons and routes for uploads, with `test_orders.py`, `test_equal_households.py`, and cases in `test_spare.py`, `test_classes.py`, `test_open_bugs.py` and `test_first_hops.py`.
 - A ceiling's burst of 500 kB.
 - The margin for slides, with its test and its mutant. The slides themselves are tested as before.
+
+# The changes since `8976c1ae`
+
+This part is model-reviewed too, by a model that wrote none of the changes. It read the whole difference of `tests/`, `verify/`, the audit, chaos and the simulator, up to `LASTCOMMIT`. It did not run the authors' tests again, or the mutants.
+
+The audit's rules did not change, and no passing test became an expected failure.
+
+## Changes that were proposed and not made
+
+Each would have let the audit pass a run that it fails today. All three runs are saved as expected failures instead.
+
+| proposal | the run |
+| --- | --- |
+| Begin a new steady state when a restarted home says that it is ready. | Other streams slow down for a start that has waited ten minutes. |
+| Leave out of a home's 615 s the time in which it has no neighbour. | A home with a lost disk lists its streams after 620 s. |
+| Judge a start on the last route that its home read, if it has had none since it asked. | The audit calls a start squeezed although there was room, because its route was withdrawn for 57 ms. |
+
+## Tests that now demand less, and why
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| A flush that no relay mends, now in `radio/linux/test_recall.py` | Packets had to pass unshaped at once. They now must once the lease of 4 s has run out. | Accepted, since the old test demanded the bug. A relay that is reloading its rules looks at first like a dead one. The new limit has no slack, and is that of any other death. |
+| `gate/test_plans.py` | Its set-up waits until the gate has started. | Accepted. A ceiling is promised only while the gate runs. The test no longer bounds the gate's start, which took 8 s on a quarter of a core. |
+| A home that only observes, in `arrival/test_watch.py` | That home now has the right to count packets. | Accepted. Without the right its start is refused, which a new test demands. |
+| Four expected failures: a viewer that only reports, behind a rejecting firewall; a flood beside a stopped relay; a move onto a full channel; a lost report on seven hops | Each demanded what has been proved impossible. The first three became passing tests of what can be done, and the last stays an expected failure. | Accepted. Each has a bound. |
+| The expected failure in `zones/test_dying_stewards.py` | It became 15 cases, which allow a stream to give way out of rank, but only if the right one's stop came too late. | Accepted, by the stated rule of preemption. |
+| The expected failure of 3,000 households, in `gate/test_roster.py` | It passes, but shows only that the gate knows them within 2 s. The kernel takes about 15 s for their classes. | Accepted. The rest is a known issue with no test. |
+
+## As strict in this part
+
+| test or checker | why |
+| --- | --- |
+| `chaos/watched.py` and `chaos/trial.py` | The first checks more streams. The second adds a hazard to fresh seeds, and leaves saved runs as they were. |
+| The simulator's senders | They follow the library: each has its own patience, and keeps to its base layer while its home is in arrears. |
+| `allocation/test_fading.py` | It plays each seed with the fade margin and without, and checks the 2 s on both. |
+| `test_same_name.py` | Its clone also shares the boot, so that the ledger's stories still reach their cases. |
+| `test_optimum_across_zones.py` and `test_slow_relays.py` | Expected failures pass, under harder conditions than before. |
+| `arrival/test_feedback.py` | TCP's cases moved to another class, with the same spans. |
+| The 500 households in `gate/test_plans.py`, and forged addresses in `test_roster.py` | The first counts at the receiver, with the same limits. The second's table grew with the number of newcomers in a tick. |
+| `radio/linux/test_enforcer.py` | It leaves out the reads of a concurrent check, and counts writes as before. |
+| `outside/directed.py` and `television.py` | Two runs had ceased to reach their cases. Their checks are the same, and the first is now late. |
+| The fixtures of `video/` | Files of random bytes got real headers or a place in the manifest. |
+| Test doubles and fluid models | They follow the code. |
