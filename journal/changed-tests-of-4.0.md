@@ -143,19 +143,23 @@ Each would have let the audit pass a run that it fails today. All three runs are
 | A home that only observes, in `arrival/test_watch.py` | That home now has the right to count packets. | Accepted. Without the right its start is refused, which a new test demands. |
 | Four expected failures: a viewer that only reports, behind a rejecting firewall; a flood beside a stopped relay; a move onto a full channel; a lost report on seven hops | Each demanded what has been proved impossible. The first three became passing tests of what can be done, and the last stays an expected failure. | Accepted. Each has a bound. |
 | The expected failure in `zones/test_dying_stewards.py` | It became 15 cases, which allow a stream to give way out of rank, but only if the right one's stop came too late. | Accepted, by the stated rule of preemption. |
-| The expected failure of 3,000 households, in `gate/test_roster.py` | It passes, but shows only that the gate knows them within 2 s. The kernel takes about 15 s for their classes. | Accepted. The rest is a known issue with no test. |
+| The expected failure of 3,000 households, in `gate/test_roster.py` | It passes, but shows only that the gate knows them within 2 s. The kernel takes 6 to 15 s for their classes. | Accepted. The rest is a known issue, whose time `test_plans.py` prints and does not bound. |
 
 ## As strict in this part
 
 | test or checker | why |
 | --- | --- |
-| `chaos/watched.py` and `chaos/trial.py` | The first checks more streams. The second adds a hazard to fresh seeds, and leaves saved runs as they were. |
+| `chaos/watched.py` and `chaos/trial.py` | The first checks more streams. The second adds two hazards to fresh seeds, and leaves saved runs as they were. One of them, a quick reboot, made a saved run 1 s late when it was tried on all runs. |
+| `verify/ledger/machines.py` and three mutants | They follow the code. Their author ran the three, and all were killed. |
 | The simulator's senders | They follow the library: each has its own patience, and keeps to its base layer while its home is in arrears. |
 | `allocation/test_fading.py` | It plays each seed with the fade margin and without, and checks the 2 s on both. |
 | `test_same_name.py` | Its clone also shares the boot, so that the ledger's stories still reach their cases. |
 | `test_optimum_across_zones.py` and `test_slow_relays.py` | Expected failures pass, under harder conditions than before. |
+| Relays that take 8 ms for every event, in `test_slow_relays.py` | This expected failure now passes, in its author's run and in the reviewer's. It has been replaced by one at 20 ms, and by a bound on the steps at 12 ms. |
+| `daemon/test_collector.py` | It turns off the new pause after a start, so it measures what it did. |
 | `arrival/test_feedback.py` | TCP's cases moved to another class, with the same spans. |
-| The 500 households in `gate/test_plans.py`, and forged addresses in `test_roster.py` | The first counts at the receiver, with the same limits. The second's table grew with the number of newcomers in a tick. |
+| The 500 households in `gate/test_plans.py` | They are now 500 of 3,000, and are counted at the receiver, with the same limits. |
+| `gate/test_roster.py` | The table for forged addresses grew with the number of newcomers in a tick. A long list is now in the tree at once, so its test checks that few idle households have classes. |
 | `radio/linux/test_enforcer.py` | It leaves out the reads of a concurrent check, and counts writes as before. |
 | `outside/directed.py` and `television.py` | Two runs had ceased to reach their cases. Their checks are the same, and the first is now late. |
 | The fixtures of `video/` | Files of random bytes got real headers or a place in the manifest. |

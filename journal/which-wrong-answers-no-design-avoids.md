@@ -1,7 +1,7 @@
 # Which wrong answers no design avoids
 
 Nine of the 51 items that [the known issues](../docs/known-issues.md) marked **Wrong** at `017e4e53` had been called unavoidable. This page judges those and six more. It is model-reviewed, by a model that wrote none of the code and none of the claims. W numbers count the marked items in order.
-[A second review](#a-second-review-for-40) and [a third](#a-third-review) follow. The page ends with [the present state of all 51](#all-51-items).
+[A second review](#a-second-review-for-40), [a third](#a-third-review) and [a fourth](#a-fourth-review) follow. The third lists [all 51 items](#all-51-items), and the page ends with [what has become of the lines that it left marked](#the-23-lines).
 
 An item can lose its mark without a fix in two ways.
 
@@ -353,3 +353,78 @@ Ten of the 40 lines were not among the 51, and the last four rows are new. W7 ha
 | A modest household beside oversold minimums | still Wrong | It breaks the promise of an equal share, which the owner requires. |
 | A household on the wrong link, or on none | still Wrong | The same, and its download is taken for a fade. |
 | A sector's fade behind a tower's relay | still Wrong | The gateway shows a capacity that the sector does not have. |
+
+## A fourth review
+
+This part judges the claims and the removed marks since `8976c1ae`, when 23 lines were marked. It is model-reviewed by the standard of the third review, and its reviewer wrote none of the code, the tests or the claims.
+Most proofs were judged as drafts, before anything was built on them.
+
+### Proofs that hold
+
+| case | why it holds | what it does not cover |
+| --- | --- | --- |
+| [W9, a report that is lost](ending-every-overload-in-time.md#a-lost-report-w9) | The same datagrams can be lost in steady air, where a cut misses the optimum. | Any time beyond the loss, one repeat of 0.1 s and the way to the sender. The draft claimed the whole length of the loss, which would have excused 0.3 s that we wasted. |
+| A second fall that needs a preemption, before the first cut has arrived | To preempt ahead of it is wrong if it does not come. | More than 2 s from the second fall. |
+| W40, a live rival that no path reaches for 23 s | It looks like a dead one. The owner's contract forbids refusing a start that fits, and requires an answer within 10 s. | A rival that some path does reach. |
+| W40, the first losses beside a rival that cannot be decoded | It shows only while both send. A trial in advance looks safe in an idle mesh, but could hit the stream of a relay that is cut off. | How long the losses last, and their return. |
+| W32, routing moves a stream onto a full channel | The packets move before any relay knows. The contract says that "routes belong to the mesh's routing daemon", which rules out holding the old one. | More than 2 s. |
+| [A viewer whose packets go on regardless](a-streams-own-evidence.md#what-no-design-avoids), under a router's word that it is unreachable | A firewall that passes only the stream looks like a missing route to the viewer. | A case in which an error quotes the stream's own packets. |
+| W35, a firewall that drops only some of the packets that fit a start | Nothing in the start says which are the stream's. | A stream whose packets are all dropped, however small. |
+| The end of a UDP viewer's reports, if its sender is beyond a router | They may have taken another way back. | A sender that slows down too. |
+| [W38, offloading that no counter shows](remembering-classes.md#what-no-design-avoids) | It looks like an idle sender on a device that counts its own framing. | Packets that a relay next door sees. |
+| W27, a snapshot of a running machine's memory | The two boxes are the same in every bit. | A clone of the disk. |
+
+### Findings that hold
+
+| case | why |
+| --- | --- |
+| A dip at the end of a wait of ten minutes | The wait is proved: a dead replica may have the start's confirmed stop, or the confirmed start. When it ends, a start is judged, which is a change of demand, and every design makes room before the first packet. This covers only a dip that the answer follows within 3 s. |
+| A stream gives way for a lower rank that cannot be stopped in time | The base layers do not all fit, the rule is stated, and the owner puts the deadline before the exact rank. A stand-in that acts although the first steward was in time hears the same as if that had died. |
+| The name moves to the box that an admitted stream needs | One of two boxes under a name stands by, which is a clear refusal. One of two sets of admitted streams must then stall, and this stall ends in seconds. |
+| A new connection in the 0.2 s after a flush | It is treated as any traffic with no grant, and so costs no other stream a base packet. |
+
+### What the neighbouring cases showed
+
+The reviewer tried cases of its own for six of the fixes, and read the others. Five of those six were incomplete at first, and their authors were told at once.
+
+| fix | the reviewer's cases | result |
+| --- | --- | --- |
+| Oversold minimums | 100 random trees in the fluid model, with weights, late arrivals and fades | None failed. |
+| W49 | Two titles that differ only in their URLs' queries | Three of four were booked at 500 kbps. That has been mended. |
+| W27 | An idle link fades beside a stray box | 44 of 48 runs stalled. That has been mended, and 128 further stories stall nothing. |
+| W44 | Five kinds of player, on real relays | One that reconnects every 4 s never stalled. It now does, after about 10 s. |
+| Households on the wrong link | 64 cases with up to six of them | Three failed. The line keeps its mark, and says what is left. |
+| The deadlines of cuts | 120 fresh seeds of each of five faults | Two deaths of a steward were still late, and one stream was newly preempted for nothing, with no fault. After the repair, 340 fresh runs were clean. Its author then found a late one in about 570, so the line is marked again. |
+
+A later change stopped the repeats of W9 in crowded air. The reviewer measured 2.2 and 2.3 s there, against 1.7 and 1.9 s with no crowd, so that line is marked again too.
+W29, W35, W38, W45, the rejecting firewall and the tower's fade were checked only by reading the code and their authors' tests.
+
+### The 23 lines
+
+Twelve have lost their marks: 11 are fixed or have become a wait or a refusal, apart from any proved part, and one tells nobody anything false. The other 11 are still Wrong, nearly all for fewer cases. They are now in ten lines, and no line describes a new kind of wrong answer, or the loss of a confirmed change.
+
+| line | state | note |
+| --- | --- | --- |
+| W15, a deep fall after a slight one | fixed | Proved where the second fall needs a preemption. |
+| W27, a second box | fixed | The name still moves once for a stream that needs the other box. |
+| W29, a flush of the firewall | fixed | A relay with no eBPF stalls its streams instead. |
+| W35, drops that could not be counted | fixed, or a refusal | A relay that may not count is no stream's first or last. |
+| W38, offloading with no flowtable | fixed | It is found in about 3 s. Proved where no counter shows it. |
+| W44, TCP from beyond a router | fixed | |
+| W45, the return of a viewer that answers its stream | fixed | |
+| W49, a guessed base layer | fixed, or a refusal | |
+| A firewall that rejects all our questions | fixed | Proved for a viewer that only reports. |
+| A modest household beside oversold minimums | fixed | A download that comes to want less waits for up to 25 s. |
+| A sector's fade behind a tower's relay | fixed | |
+| A dip at the end of a wait of ten minutes | nothing false | Chaos still calls it wrong. |
+| W9, a lost report | still Wrong | Only at a relay that is in crowded air or falls behind. The rest is fixed or proved. |
+| W11, 24 relays on two cores | still Wrong | It has been traced to late preemptions, and shares W22's line. |
+| W14, rivals that lose contact | still Wrong | Only with a way round of about nine slow hops. |
+| W22, a slow home and steward | still Wrong | For preemptions, and for the upper layers of senders that follow server-sent events. |
+| W25, stalls beside a starved relay | still Wrong | From about 12 ms for every event, where it was 8. |
+| W32, downloads on a shared channel | still Wrong | For a radio that claims too much, and for repeated losses beside a stopped relay. |
+| W40, rivals that cannot decode each other | still Wrong | For the losses that return when a capacity is tried again. |
+| W41, a fade behind a bridged radio | still Wrong | Most take 1 to 3 s, where a hub's took 5 to 25. |
+| A steward that dies in a fade | still Wrong | Only if every sender is five or more slow hops away. |
+| Slow stewards' optimum | still Wrong | Under a hundredth of a core, where it was a fiftieth. |
+| A household on the wrong link | still Wrong | If it answers no ping, and in two rarer cases. |
