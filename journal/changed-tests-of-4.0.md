@@ -120,7 +120,7 @@ Some changes were landed although unchanged fault tests then failed, such as the
 
 # The changes since `8976c1ae`
 
-This part is model-reviewed too, by a model that wrote none of the changes. It read the whole difference of `tests/`, `verify/`, the audit, chaos and the simulator, up to `LASTCOMMIT`. It did not run the authors' tests again, or the mutants.
+This part is model-reviewed too, by a model that wrote none of the changes. It read the whole difference of `tests/`, `verify/`, the audit, chaos and the simulator, up to `28abdce4`. It did not run the authors' tests again, or the mutants.
 
 The audit's rules did not change, and no passing test became an expected failure.
 

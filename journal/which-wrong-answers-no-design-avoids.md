@@ -397,11 +397,12 @@ The reviewer tried cases of its own for six of the fixes, and read the others. F
 | The deadlines of cuts | 120 fresh seeds of each of five faults | Two deaths of a steward were still late, and one stream was newly preempted for nothing, with no fault. After the repair, 340 fresh runs were clean. Its author then found a late one in about 570, so the line is marked again. |
 
 A later change stopped the repeats of W9 in crowded air. The reviewer measured 2.2 and 2.3 s there, against 1.7 and 1.9 s with no crowd, so that line is marked again too.
+A last sweep of 260 fresh runs found three late cuts. Two were preemptions that a live but distant steward made 0.06 s too late, as it had before these changes, and they join the dying steward's line. The third passed before them, and is a new line: a raise that crossed a slight fall was taken back after 2.18 s. It is not traced, and may only have met other losses.
 W29, W35, W38, W45, the rejecting firewall and the tower's fade were checked only by reading the code and their authors' tests.
 
 ### The 23 lines
 
-Twelve have lost their marks: 11 are fixed or have become a wait or a refusal, apart from any proved part, and one tells nobody anything false. The other 11 are still Wrong, nearly all for fewer cases. They are now in ten lines, and no line describes a new kind of wrong answer, or the loss of a confirmed change.
+Twelve have lost their marks: 11 are fixed or have become a wait or a refusal, apart from any proved part, and one tells nobody anything false. The other 11 are still Wrong, nearly all for fewer cases. They are now in ten lines. With one new line, 11 are marked, and none of those describes the loss of a confirmed change.
 
 | line | state | note |
 | --- | --- | --- |
@@ -425,6 +426,7 @@ Twelve have lost their marks: 11 are fixed or have become a wait or a refusal, a
 | W32, downloads on a shared channel | still Wrong | For a radio that claims too much, and for repeated losses beside a stopped relay. |
 | W40, rivals that cannot decode each other | still Wrong | For the losses that return when a capacity is tried again. |
 | W41, a fade behind a bridged radio | still Wrong | Most take 1 to 3 s, where a hub's took 5 to 25. |
-| A steward that dies in a fade | still Wrong | Only if every sender is five or more slow hops away. |
+| A steward that dies in a fade | still Wrong | Only if every sender is five or more slow hops away. A distant steward that lives can be 0.06 s late too. |
 | Slow stewards' optimum | still Wrong | Under a hundredth of a core, where it was a fiftieth. |
 | A household on the wrong link | still Wrong | If it answers no ping, and in two rarer cases. |
+| A raise that crosses a slight fall | Wrong, and new | It was seen in one run. |
