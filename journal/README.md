@@ -36,6 +36,7 @@ older ones use older names, and their figures are of the commits that they name.
 | [only-one-history-confirms](only-one-history-confirms.md) | How can no two histories both confirm a cap? | An overridden stream takes no cap, and a takeover shuts the earlier run out. |
 | [a-second-disk](a-second-disk.md) | What may a lone gateway confirm? | Only what is on two disks, unless its operator accepts one. |
 | [a-recovery-costs-what-has-changed](a-recovery-costs-what-has-changed.md) | Why did a busy gateway take a minute to recover? | It resent whole ledgers, and opened every row in one step. |
+| [a-gateway-that-recovers-in-time](a-gateway-that-recovers-in-time.md) | Where did a busy gateway's 10 to 20 s go? | To rows that it read six times, and to history ahead of live streams. |
 | [collecting-garbage-in-steps](collecting-garbage-in-steps.md) | How can no collection stall a stream? | It looks at a batch at a time. |
 | [successors](successors.md) | Must a viewer wait for a dead replica? | No. A new stream at the base layer exceeds no cap. |
 | [redirecting-every-start](redirecting-every-start.md) | How is a late start told from a new one? | By a number, which a redirect gives it. |
@@ -46,6 +47,7 @@ older ones use older names, and their figures are of the commits that they name.
 | [cutting-at-once](cutting-at-once.md) | What may wait in an overload? | No cut. The deadline comes before the exact rank. |
 | [ranks-without-wall-clocks](ranks-without-wall-clocks.md) | What ranks starts? | A time that the mesh shares. |
 | [a-queue-ordered-by-route](a-queue-ordered-by-route.md) | Why was the last start of a burst late? | Zones settled the queue one start at a time. |
+| [quicker-queues](quicker-queues.md) | Can a queue of starts be settled in fewer rounds? | A backlog can, by about a second. Some seeds are still late. |
 | [one-limit-for-slow-routes](one-limit-for-slow-routes.md) | What runs on a slow route? | No start, and only base layers. |
 | [evidence-that-packets-arrive](evidence-that-packets-arrive.md) | What shows that an active stream arrives? | Each relay's counts, and the last relay's neighbour table. |
 | [asking-for-a-missing-fact](asking-for-a-missing-fact.md) | What if a sender's address or a link's capacity is unknown? | The start is refused, with the remedy. |

@@ -1,0 +1,51 @@
+# Quicker queues of starts
+
+**The problem.** Several fault tests of racing starts passed only by their draw ([a-queue-ordered-by-route](a-queue-ordered-by-route.md)). The aim was a margin on nearly every seed. **That aim is missed.** The queue is quicker, and some seeds are still late.
+
+**What the traces show.** Each steward's verdict on a start was logged, with the home's phases. Verdicts change dozens of times, and three waits recur.
+
+1. A senior start comes back from another zone's queue, and takes the turn of one that is already being saved. The loser keeps its airtime for a round trip to its home, and nothing has been settled.
+2. When a start's last obstacle goes, that news must reach its other zones, and only then do they reserve. On slow hops that adds 0.7 to 1.5 s to each wave of a backlog.
+3. A junior start gets a turn a tenth of a second before a senior one's news arrives. Taking that back costs another 1.5 s. No rule here removes this one.
+
+## What was tried
+
+*Outage* is the time of the last answer in the saved run 304600116, where 45 s are allowed. The scrambles are those of `tests/protocol/test_bursts.py`, and show the longest wait. Each cell has the mean over seeds 201 to 212, and in brackets how many were late.
+Other changes to the protocol landed meanwhile and moved the draws, so the first row was measured twice. **Twelve seeds tell apart only differences of about 0.7 s.** Three seeds, which I used first, misled me twice.
+
+| rule | outage, s | scramble 55, s | scramble 66, s |
+| --- | --- | --- | --- |
+| before | 43.5 (2), and later 44.5 (5) | 9.0 (2) | 8.5 (0) |
+| A: the home ignores `QUEUED` once it has every reservation | 43.7 (3) | 7.6 (0) | 8.1 (0) |
+| A, with ended streams counted for 12 s, and a queued start refused as soon as that is allowed | 42.8 (1) | 7.7 (1) | 8.0 (0) |
+| the same, with small base layers first and no upper layers beside waiting starts | 42.8 (1) | 8.5 (1) | 8.3 (0) |
+| A, with ended streams counted since the start came | 44.6 (7) | | |
+| B: the steward withholds `QUEUED` from a start that may be complete | 44.8 (7) | 8.4 (2) | |
+| B, and a start that waits elsewhere keeps its turn while there is room | 43.6 (2) | | |
+| C: a start of a backlog that waits elsewhere gets the room that is left over | 43.6 (2) | | |
+| B and C | 42.8 (1) | | |
+| **B and C, with only base layers for a backlog** | **42.8 (0)** | as B | as B |
+| the same, and for any start that has waited 3.5 s | | 8.1 (2) | 8.6 (1) |
+
+The chosen rules also took the saved run 911305654 from 35.0 s to 34.35 s over eight seeds, where about 35 s are allowed. They replace the rule by which a start kept its turn after 6 s.
+The rows for C were measured in a prototype in which every backlog start got only its base layer. The product does that only where starts compete.
+
+**A was the best for bursts, and is not in the product.** `QUEUED` is also how a steward takes back a reservation that no longer fits. [My patch](experiments/queues/finish-whenever-complete.patch) sent a limit of 0 for that, which stalled starts that had just been admitted, and failed 21 tests. It needs an obstacle of its own, and a review of every rule that takes an obstacle to mean that a start was not admitted. B needs neither.
+
+[Counting ended streams since the start came](experiments/queues/vacated-since-it-came.patch) gained nothing that I could measure. A window of 12 s would reach beyond the promised 6.
+
+## The flood across a slow relay
+
+Three hundred starts cross a relay that takes 10 µs for each call, and is the steward of both links. That is 890,000 calls, with no function above 3.5% of them. The last reservation comes after 8.6 s, and saving on that same relay takes up to 1.4 s more.
+
+| change | longest wait, mean | late |
+| --- | --- | --- |
+| before | 10.21 s | 15 of 16 seeds |
+| a route's shares without a call, and the leeway added up by route | 10.06 s | 5 of 8 |
+| and no plan for a lead that only passes a permit on | 9.94 s | 6 of 16 |
+
+A start still takes three leads in each zone, and the flood's `Open` entries are sent three times, because the relay is slow to acknowledge them. A real margin needs a start with fewer steps.
+
+## What stands in the way
+
+Choosing starts so that no other fits takes several rounds of news between zones, at about a second each on slow hops. A stream that stops as soon as it is admitted adds a whole wave of 2.7 s. The scrambles' expected failure stays, and so do the saved scenarios of late answers, which wait for pauses and dead links and not for the queue.
