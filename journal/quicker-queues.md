@@ -46,6 +46,13 @@ Three hundred starts cross a relay that takes 10 µs for each call, and is the s
 
 A start still takes three leads in each zone, and the flood's `Open` entries are sent three times, because the relay is slow to acknowledge them. A real margin needs a start with fewer steps.
 
+## Streams that stop at once
+
+The backlog of 24 such streams in `test_bursts.py` is late with 7 of 220 fresh seeds, and at 500c4db3 with the test's seed 20, by 1.3 s. The code before these rules was late with 1 of 24.
+With seed 20, the home refuses queued starts 6.8 s after they came. The last stream to be admitted ends at about 8 s, and counts against them for 2.7 s. Three starts reach their 6.8 s at about the time when that ends, which seems to be why they are not refused. They wait for a whole new wave on seven hops, which ends at 14.6 s.
+
+[Early turns wherever streams have just ended](experiments/queues/early-turns-beside-turnover.patch) passed seed 20 when I tried it. Over 160 seeds it was late 3 times against 5, with a mean of 7.16 s against 7.23 s. That is no measurable gain, so it would only be another draw, and it is not in the product.
+
 ## What stands in the way
 
 Choosing starts so that no other fits takes several rounds of news between zones, at about a second each on slow hops. A stream that stops as soon as it is admitted adds a whole wave of 2.7 s. The scrambles' expected failure stays, and so do the saved scenarios of late answers, which wait for pauses and dead links and not for the queue.
