@@ -25,3 +25,17 @@ A household with no call is still sure of 300 kbps, so many floods that begin in
 
 The missing ICMP timestamps were a wrong guess: the call lost as much with them. It was over its equal share, and the gate dropped the excess. But upward packets have crossed the link before the gate sees them, so that helped nobody.
 Upward, a call of up to 2.5 Mbps is now sure of half of the link. UDP that grows to fill that counts as a tunnel, and goes back to an equal share.
+
+## What they cost an evening
+
+`python -m benchmarks.sectors` ran the gate of `8976c1ae` and this one side by side on seed 731, on a machine with a load of 20 to 35. Each cell has the old gate and then the new one. No target of that benchmark was worked on, and those that were missed still are.
+
+| as a multiple of the fixed tree's | Cubic | BBR |
+| --- | --- | --- |
+| dry video | 1.09, 1.08 | 1.03, 1.03 |
+| video in a fade | 2.52, 2.54 | 2.33, 2.28 |
+| dry downloads | 0.77, 0.78 | 0.88, 0.89 |
+| bytes, with a faded tower's sectors together | 0.96, 0.89 | 0.88, 0.90 |
+| a call's added p95, in ms | 54, 36 | 159, 243 |
+
+On seed 5208 with Cubic, the two gates' ratios were within 0.02 of each other. The delays are probably the machine's: on other seeds the two gates had 60 to 420 ms, in varying phases.

@@ -20,3 +20,10 @@ The writer adds 25 households at a time, so a cut never waits behind many. 3,000
 - **A ceiling of 5 Mbps measured 7.3 because the gate had not started.** On a quarter of a core it took up to 8 s to start, and the household had 13.1 Mbps until then, and 5.0 from the next second or two. The test now waits for it.
 - **Shares were equal for seconds after a start,** since 133 kB had queued at the relay, and the gate's margin of 0.3% took 11 s to drain that. After a start or a lapse it now sends 15% less for up to 1.5 s.
 - **A list of over 300 had no tree until it had traffic,** so no idle household answered probes, and `python -m benchmarks.tree` could not start. That rule was older than lazy classes, and is gone.
+
+## The control loop's cost
+
+The target is 20% of a core, and it is missed. In a profile of `python -m benchmarks.tree`, the step had 52% of the gate's time, sending probes 13%, and reports 10%. With no kernel, a step for 900 busy households took 45 ms, and 53 ms with the rules for minimums and calls.
+Building reports only when they are due, skipping idle directions, and a higher threshold for the garbage collector left the busy gate at 40% of a core in one run, against 33 to 43% before those rules. The machine's load was 30 to 40, and the changes were not measured apart.
+
+Probing lightly loaded links as seldom as idle ones saved nothing, since the others take their turns. But all 30 fades were then followed within 0.7 s, against 6.8 s. In a tree whose links are all well loaded it changes nothing.
