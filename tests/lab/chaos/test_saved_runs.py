@@ -40,6 +40,11 @@ def test_a_home_with_an_old_disk_saves_a_cap_although_one_of_its_two_neighbours_
 
 
 @pytest.mark.slow
+def test_a_wobble_preempts_no_stream_for_the_stand_in_of_an_unheard_rival():
+    assert "preemption" not in play(100072100014).broken
+
+
+@pytest.mark.slow
 def test_a_start_is_answered_although_it_needs_the_seats_of_streams_from_beyond_a_dead_relay():
     assert not play(72003409).broken
 
@@ -67,10 +72,14 @@ def test_a_stream_resumes_within_10_s_while_one_of_its_relays_keeps_going_in_and
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/slow-relays-and-second-boxes.md")
 @pytest.mark.parametrize(
     ("seed", "promise"),
-    [(100081003139, "stale"), (100081011024, "recovery")],
-    ids=["a pause beyond them stalls its streams in 3 s", "their backlog of starts is answered in time"],
+    [
+        pytest.param(100081003139, "stale", id="a pause beyond starved relays stalls its streams within 3 s"),
+        pytest.param(100081011024, "recovery", id="a backlog of starts at starved stewards is answered"),
+        pytest.param(100079003000, "stall", id="a stream resumes while stewards succeed each other"),
+        pytest.param(79510048, "answer", id="a start is answered beside a rival that has gone out of reach"),
+    ],
 )
-def test_starved_relays_keep_a_promise_of_time_whichever_datagrams_are_lost(seed, promise):
-    """About one seed in three fails."""
+def test_a_promise_of_time_is_kept_whichever_datagrams_are_lost(seed, promise):
+    """At least one seed in three fails."""
     for losses_seed in None, *range(1, 20):
         assert promise not in play(seed, losses_seed).broken

@@ -10,6 +10,7 @@ A relay that has just died seems alive for `ALIVE_S`. Until then the stand-in on
 import math
 
 from airfare.protocol.allocation.allocator import Allocator
+from airfare.protocol.allocation.constants import WOBBLE
 from airfare.protocol.allocation.facts import LinkFacts, PathFacts
 from airfare.protocol.constants import MAX_LOAD
 from airfare.protocol.encoding import link_of
@@ -58,4 +59,4 @@ class UnheardRivals:
                 load = self._allocator.load_of(link.facts)
                 unexplained = max(unexplained, reporter[1].earlier_base_load - load.base_load)
                 running = max([running, *(min(group.load, group.base_load) for group in load.groups)])
-        return min(unexplained, MAX_LOAD - running)
+        return min(unexplained, MAX_LOAD - WOBBLE * running)  # or the least wobble would preempt a stream for it
