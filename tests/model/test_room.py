@@ -15,3 +15,12 @@ def test_the_room_grows_at_once_and_outlasts_a_players_rest():
     room = HouseholdsRoom()
     parts = [room.follow(now, used, 8, 1) for now, used in ((0, 0.2), (1, 0.4), (HOLD_S, 0), (HOLD_S + 2, 0))]
     assert parts == [0.3, 0.6, 0.6, 0]
+
+
+def test_the_room_grows_for_households_that_use_nearly_all_of_its_first_step():
+    """Two households and two streams have a fair room of a third. Players use only 90% of what they can get."""
+    room = HouseholdsRoom()
+    part = room.follow(0, 0.07, households=2, streams=2)
+    for second in range(1, 60):
+        part = room.follow(second, 0.9 * part, households=2, streams=2)
+    assert part == 0.3

@@ -20,7 +20,7 @@ class HouseholdsRoom:
     def follow(self, now: float, used: float, households: float, streams: float) -> float:
         """Takes the part of the capacity that households which cannot wait use, and their weights. Returns `part`."""
         fair = households / (households + STREAM_SHARES * streams) if households and streams else 0
-        wanted = min(round(STEPS * min(HEADROOM * used, fair)), STEPS - 1) / STEPS
+        wanted = min(math.ceil(STEPS * HEADROOM * used), round(STEPS * fair), STEPS - 1) / STEPS
         if wanted >= self.part or now > self._needed_at + HOLD_S:
             self.part, self._needed_at = wanted, now
         return self.part
