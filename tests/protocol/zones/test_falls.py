@@ -30,6 +30,17 @@ def test_an_overload_ends_in_time_although_the_steward_dies_and_every_sender_is_
     assert "overload" not in broken(12021, "death")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is preempted 0.05 s late")
+@pytest.mark.parametrize(("seed", "trouble"), [(21031, "none"), (21099, "second fall")])
+def test_a_far_rival_is_preempted_in_time_by_a_steward_two_or_three_hops_from_the_fade(seed, trouble):
+    assert "overload" not in broken(seed, trouble)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is cut 2.18 s after the fall, which is not traced")
+def test_a_raise_that_crosses_a_slight_fall_is_cut_in_time():
+    assert "overload" not in broken(21042, "second fall")
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("trouble", ["none", "death", "second fall"])
 @pytest.mark.parametrize("seed", range(12))
