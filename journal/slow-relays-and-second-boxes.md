@@ -104,6 +104,7 @@ With the heartbeats [at the end of a long step](#three-tests-that-passed-by-thei
 - **79510048** answered a start after 16 s. Its home had restarted, and remembered a rival that had gone out of earshot meanwhile, on an island that no route reached. That rival may have seats, so the wait is right.
 - **100079011113** left a stream stalled as 100096100255 does. In **100079003000** no earshot changed, but a senior relay restarted and paused, and stewards then came and went for 14 s. Each voided the stream's permits. Neither is mended.
 - **100072100014** preempted a stream that fitted. The stand-in for an unheard rival had taken all the airtime that running streams left, and their link then fell by 0.07%. It now leaves room for a wobble of 2%. A deeper fall still preempts for it, since the rival may be sending.
+- **77501055** left a start unanswered until dead relays were back. Three of its home's four neighbours had died, and the fourth was not on its roster. The ledger saves on a new neighbour only once an old one has saved its arrival, so the home waited. Why the fourth was not on the roster is not traced.
 - **81000054** is the audit's false accusation again: the route went 9 ms before the start came.
 - **100081003139** reported a stall 0.29 s late, after a pause beyond two relays whose steps took up to 0.7 s. Their long steps lengthen the lease, as they do for a crash.
 - **100081011024** answered a start after 25 s, of which 14 came after its two stewards had ceased to be starved. About ten starts were queueing at each. Why they went so slowly is not traced.

@@ -77,6 +77,7 @@ def test_a_stream_resumes_within_10_s_while_one_of_its_relays_keeps_going_in_and
         pytest.param(100081011024, "recovery", id="a backlog of starts at starved stewards is answered"),
         pytest.param(100079003000, "stall", id="a stream resumes while stewards succeed each other"),
         pytest.param(79510048, "answer", id="a start is answered beside a rival that has gone out of reach"),
+        pytest.param(77501055, "recovery", id="a start is answered by a home whose one live neighbour is new to it"),
     ],
 )
 def test_a_promise_of_time_is_kept_whichever_datagrams_are_lost(seed, promise):
