@@ -120,7 +120,7 @@ Some changes were landed although unchanged fault tests then failed, such as the
 
 # The changes since `8976c1ae`
 
-This part is model-reviewed too, by a model that wrote none of the changes. It read the whole difference of `tests/`, `verify/`, the audit, chaos and the simulator, up to `28abdce4`. It did not run the authors' tests again, or the mutants.
+This part is model-reviewed too, by a model that wrote none of the changes. It read the whole difference of `tests/`, `verify/`, the audit, chaos and the simulator, up to `a6db5245`. It ran sweeps of its own, but not the authors' tests or the mutants.
 
 The audit's rules did not change, and no passing test became an expected failure.
 
@@ -150,7 +150,7 @@ Each would have let the audit pass a run that it fails today. All three runs are
 | test or checker | why |
 | --- | --- |
 | `chaos/watched.py` and `chaos/trial.py` | The first checks more streams. The second adds two hazards to fresh seeds, and leaves saved runs as they were. One of them, a quick reboot, made a saved run 1 s late when it was tried on all runs. |
-| `verify/ledger/machines.py` and three mutants | They follow the code. Their author ran the three, and all were killed. |
+| `verify/ledger/machines.py` and three mutants | They follow the code. Their author ran the three, and all were killed. Of the ledger's 45 full cases, it ran 12. |
 | The simulator's senders | They follow the library: each has its own patience, and keeps to its base layer while its home is in arrears. |
 | `allocation/test_fading.py` | It plays each seed with the fade margin and without, and checks the 2 s on both. |
 | `test_same_name.py` | Its clone also shares the boot, so that the ledger's stories still reach their cases. |
@@ -163,4 +163,5 @@ Each would have let the audit pass a run that it fails today. All three runs are
 | `radio/linux/test_enforcer.py` | It leaves out the reads of a concurrent check, and counts writes as before. |
 | `outside/directed.py` and `television.py` | Two runs had ceased to reach their cases. Their checks are the same, and the first is now late. |
 | The fixtures of `video/` | Files of random bytes got real headers or a place in the manifest. |
+| `model/test_room.py` | An expected failure passes, with an exact figure inside its old range. |
 | Test doubles and fluid models | They follow the code. |

@@ -381,6 +381,7 @@ Most proofs were judged as drafts, before anything was built on them.
 | A dip at the end of a wait of ten minutes | The wait is proved: a dead replica may have the start's confirmed stop, or the confirmed start. When it ends, a start is judged, which is a change of demand, and every design makes room before the first packet. This covers only a dip that the answer follows within 3 s. |
 | A stream gives way for a lower rank that cannot be stopped in time | The base layers do not all fit, the rule is stated, and the owner puts the deadline before the exact rank. A stand-in that acts although the first steward was in time hears the same as if that had died. |
 | The name moves to the box that an admitted stream needs | One of two boxes under a name stands by, which is a clear refusal. One of two sets of admitted streams must then stall, and this stall ends in seconds. |
+| New lines of late stalls, late starts and slow recoveries | Each is a wait or a late but true report, and the times are our own. |
 | A new connection in the 0.2 s after a flush | It is treated as any traffic with no grant, and so costs no other stream a base packet. |
 
 ### What the neighbouring cases showed
@@ -402,7 +403,7 @@ W29, W35, W38, W45, the rejecting firewall and the tower's fade were checked onl
 
 ### The 23 lines
 
-Twelve have lost their marks: 11 are fixed or have become a wait or a refusal, apart from any proved part, and one tells nobody anything false. The other 11 are still Wrong, nearly all for fewer cases. They are now in ten lines. With one new line, 11 are marked, and none of those describes the loss of a confirmed change.
+Twelve have lost their marks: 11 are fixed or have become a wait or a refusal, apart from any proved part, and one tells nobody anything false. The other 11 are still Wrong, nearly all for fewer cases. They are now in ten lines. With two new lines, 12 are marked, and none of those describes the loss of a confirmed change.
 
 | line | state | note |
 | --- | --- | --- |
@@ -430,3 +431,4 @@ Twelve have lost their marks: 11 are fixed or have become a wait or a refusal, a
 | Slow stewards' optimum | still Wrong | Under a hundredth of a core, where it was a fiftieth. |
 | A household on the wrong link | still Wrong | If it answers no ping, and in two rarer cases. |
 | A raise that crosses a slight fall | Wrong, and new | It was seen in one run. |
+| Stalls at a busy gateway when a hub restarts | Wrong, and new | [Its author saw it](a-gateway-that-recovers-in-time.md#two-things-that-the-runs-found) on overloaded cores. It is not traced, and has no test. |
