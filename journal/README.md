@@ -83,6 +83,7 @@ older ones use older names, and their figures are of the commits that they name.
 | [which-wrong-answers-no-design-avoids](which-wrong-answers-no-design-avoids.md) | Which wrong answers are unavoidable? | Few, and only in part. It gives them the numbers W1 to W51, which other entries use, and lists the state of each. |
 | [changed-tests-of-4.0](changed-tests-of-4.0.md) | Which fault tests changed, and are they as strict? | See its verdicts. |
 | [trying-the-changes-of-4.0](trying-the-changes-of-4.0.md) | What did real processes show? | Fifteen finds, mostly where two features meet. |
+| [trying-the-last-fixes-of-4.0](trying-the-last-fixes-of-4.0.md) | Did the last fixes break anything on real kernels? | No regression was shown. It lists seven finds, and the runs that prove nothing. |
 
 ## Toward 2.0
 
