@@ -59,7 +59,9 @@ Emulated radios, restarts in turn and a power cut were not measured again.
 
 **Stops are remembered for twice as long after a lost disk.** The gateway cannot know how old the fetched stops are, so it keeps them all for another ten minutes. At 40 stops a second that reached `MAX_REMEMBERED`, and every start was refused as `busy` for minutes. The limit went from 48,000 to 56,000, which moves the trouble to about 44 stops a second and costs memory. The cure is for replicas to tell a stop's age.
 
-**A hub's restart stalled streams that did not cross it.** In three of four runs, 1,736 to 1,990 clients saw a stall although their routes were whole. The gateway logged no lateness. I did not trace it, and do not know whether the old code did it under this load.
+**A hub's restart seemed to stall streams that did not cross it, but the measuring script had paused.** In three of four runs, 1,736 to 1,990 clients saw a stall although their routes were whole. Those runs used a script around the benchmark that called `gc.collect(0)` before each fault. The benchmark turns the collector off, so that call walked everything since the last one, in the process that holds all the senders. A sender whose process has not run for 1.05 s stalls by design. In the two such runs whose logs remain, the gateway's log is empty for 2.1 and 2.9 s just before the hub died, and the gateway stalled no stream of another hub. In the run with no such stalls there is no such gap.
+
+Without that call, eight restarts of the hub stalled no stream on a whole route, and neither did four at `8976c1ae`. The call alone, with no fault, took 1.3 s and stalled 2,610 streams, and at `8976c1ae` it took 1.2 s and stalled 2,637. The other figures from that script may include the same pause just before their faults.
 
 ## What is left
 
