@@ -403,7 +403,7 @@ W29, W35, W38, W45, the rejecting firewall and the tower's fade were checked onl
 
 ### The 23 lines
 
-Twelve have lost their marks: 11 are fixed or have become a wait or a refusal, apart from any proved part, and one tells nobody anything false. The other 11 are still Wrong, nearly all for fewer cases. They are now in ten lines. With two new lines, 12 are marked, and none of those describes the loss of a confirmed change.
+Twelve have lost their marks: 11 are fixed or have become a wait or a refusal, apart from any proved part, and one tells nobody anything false. The other 11 are still Wrong, nearly all for fewer cases. They are now in ten lines. With one new line, 11 are marked, and none of those describes the loss of a confirmed change.
 
 | line | state | note |
 | --- | --- | --- |
@@ -431,4 +431,4 @@ Twelve have lost their marks: 11 are fixed or have become a wait or a refusal, a
 | Slow stewards' optimum | still Wrong | Under a hundredth of a core, where it was a fiftieth. |
 | A household on the wrong link | still Wrong | If it answers no ping, and in two rarer cases. |
 | A raise that crosses a slight fall | Wrong, and new | It was seen in one run. |
-| Stalls at a busy gateway when a hub restarts | Wrong, and new | [Its author saw it](a-gateway-that-recovers-in-time.md#two-things-that-the-runs-found) on overloaded cores. It is not traced, and has no test. |
+| Stalls at a busy gateway when a hub restarts | withdrawn | It was marked for a short time. [The measuring script had paused the senders](a-gateway-that-recovers-in-time.md#two-things-that-the-runs-found), and eight restarts without that pause were clean. |
