@@ -7,8 +7,7 @@ hold seats, and whatever airtime they held when they were last listed.
 
 import math
 from collections import defaultdict
-from dataclasses import dataclass, field, fields
-from operator import attrgetter
+from dataclasses import dataclass, field
 from typing import TypeAlias
 
 from msgspec.structs import replace
@@ -24,8 +23,6 @@ from airfare.protocol.zones.messages import LEAD, Claim, Lead
 from airfare.protocol.zones.roll import Member, Roll
 
 FlowKey: TypeAlias = tuple[str, int]
-
-_planned_facts = attrgetter(*(each.name for each in fields(PathFacts) if each.name != "is_promised"))
 
 
 @dataclass(eq=False, slots=True)
@@ -140,7 +137,7 @@ class Books:
             while tenure.usable and tenure.usable[0].version < lead.version:
                 del tenure.usable[0]
             if record.led and len(record.tenures) == 1 and len(record.entries) == len(lead.stamps):
-                self._describe_again(record, record.led, tenure)
+                self._describe(record, record.led, tenure)
                 return
         else:
             self._take_lead(entry)
@@ -275,7 +272,6 @@ class Books:
             path.takes_rulings = chief.entry.member.is_present and not chief.is_spent
             path.is_whole = len(listed) == len(chief.lead.stamps) and _has_both_ends_of_owned_links(listed)
             self._describe(record, path, chief)
-            self._allocator.set_path(path)
         elif record.led:
             self._allocator.remove_path(record.led)
             del self._record_of[record.led]
@@ -299,13 +295,7 @@ class Books:
         path.rent = 0 if lead.rent == FREE else from_log_scale(lead.rent)
         contact_s = chief.entry.member.delay_s
         path.round_trip_s, path.delay_s, path.explain = 2 * contact_s, contact_s + lead.delay_ms / 1000, lead.explain
-
-    def _describe_again(self, record: _Record, path: PathFacts, chief: _Tenure) -> None:
-        """A lead that only passes a permit on needs no plan. A third of a start's leads do."""
-        before = _planned_facts(path)
-        self._describe(record, path, chief)
-        if _planned_facts(path) != before or not (record.ruling and record.ruling.reserved) or record.ruling.obstacle:
-            self._allocator.set_path(path)
+        self._allocator.set_path(path)
 
     def _review_leftovers(self, record: _Record, entries: list[_Entry]) -> None:
         led, held = record.led, _held(record)
