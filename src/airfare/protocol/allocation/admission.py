@@ -21,6 +21,7 @@ from airfare.protocol.allocation.books import NOTHING, Group, Link, Path, Route,
 from airfare.protocol.allocation.commit import by_group, overlap
 from airfare.protocol.allocation.constants import (
     ADMIT_LIMIT,
+    LONG_WAIT_S,
     QUEUE_S,
     REFUSE_LIMIT,
     RESUME_LIMIT,
@@ -64,6 +65,7 @@ class Queue:
         self._now, self._contested, self._clearance, self._is_current = now, contested, clearance, is_current
         self._ahead: dict[Group, float] = defaultdict(float)  # the base load of the starts that have been let through
         self._holding: dict[Group, float] = defaultdict(float)  # of the others that may yet be admitted
+        self._behind: dict[Group, float] = defaultdict(float)  # of later ones that are under way
         self._held: dict[Group, float] = {}  # of all that hold a reservation
         self._uncleared_since: dict[Route, float] = {}  # A start has waited as long as those ahead of it on its route.
 
@@ -83,13 +85,21 @@ class Queue:
                 for group, airtime in needs[path].items():
                     self._holding[group] += airtime
         self._held = dict(self._holding)
+        under_way = {path for path in queue if _is_under_way(path, self._now) and self._judge_one(path, needs[path])}
+        self._behind, self._ahead = self._ahead, defaultdict(float)
         for path in queue:
-            self._judge_one(path, needs[path])
+            if path not in under_way:
+                self._judge_one(path, needs[path])
+                continue
+            for group, airtime in needs[path].items():
+                self._ahead[group] += airtime
+                self._behind[group] -= airtime
         for path in queue:
             if self._may_reserve_early(path, needs[path]):
                 path.has_turn = self._take_turn(path, needs[path])
 
-    def _judge_one(self, path: Path, need: dict[Group, float]) -> None:
+    def _judge_one(self, path: Path, need: dict[Group, float]) -> bool:
+        """Returns whether it has been let through, with or without a turn."""
         breathe()
         path.obstacle, path.blocked_in = self._obstacle(path, need) if path.asks else (Obstacle.NONE, None)
         is_ready = path.asks and (path.facts.is_whole or path.facts.held > 0) and not path.facts.obstacle_elsewhere
@@ -99,10 +109,13 @@ class Queue:
             path.obstacle = Obstacle.QUEUED  # Only an obstacle keeps its home from admitting it.
         if path.obstacle is Obstacle.QUEUED and self._may_finish(path, need):
             path.obstacle = Obstacle.NONE
+        return is_next
 
     def _may_finish(self, path: Path, need: dict[Group, float]) -> bool:
         """Whether its home may be about to admit it, and it fits beside the seats and all other starts that may."""
         facts = path.facts
+        if not facts.terms.waited_s:  # A burst of fresh starts is worked off sooner without this rule.
+            return False
         may_be_complete = facts.is_promised and facts.held > 0 and facts.terms.may_be_turned_down
         fits = (self._taken(path, group) + self._held[group] <= MAX_LOAD for group in need)
         return may_be_complete and path.uncleared_since == math.inf and all(fits)
@@ -219,7 +232,8 @@ class Queue:
         for group, airtime in need.items():
             self._ahead[group] += airtime
             self._holding[group] -= airtime if path.facts.held else 0
-        loads = (self._taken(path, group) + self._ahead[group] + self._holding[group] for group in need)
+        others = self._ahead, self._holding, self._behind
+        loads = (self._taken(path, group) + sum(each[group] for each in others) for group in need)
         is_moving = path.facts.reserved > 0 and not path.facts.terms.may_be_turned_down
         return is_moving or all(load <= MAX_LOAD for load in loads)
 
@@ -265,3 +279,10 @@ def _count_spare_seats(group: Group) -> float:
         if len({path.facts.terms.asked_at for path in stream.paths}) == 1:
             spare += sum(loads.values()) - max(sum(route.values()) for route in routes.values())
     return spare
+
+
+def _is_under_way(path: Path, now: float) -> bool:
+    """Whether a fresh start has waited long, holds a reservation here, and meets no obstacle in any zone."""
+    facts = path.facts
+    has_waited = not facts.terms.waited_s and now >= path.asked_at + LONG_WAIT_S
+    return has_waited and facts.held > 0 and not path.obstacle and not facts.obstacle_elsewhere
