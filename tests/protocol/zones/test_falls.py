@@ -1,8 +1,11 @@
 """A sample of the meshes of `falls`, in which far senders must make room in time whatever else goes wrong."""
 
 import pytest
+from msgspec.structs import replace
 
-from tests.protocol.zones.falls import broken
+from airfare_lab.audit import check
+from airfare_lab.simulator import Simulation
+from tests.protocol.zones.falls import broken, draw
 
 
 @pytest.mark.parametrize("seed", [29, 55])
@@ -27,7 +30,9 @@ def test_a_stand_in_makes_room_for_a_straggler_before_it_leaves_office():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stand-in takes six hops to learn of a rival")
 def test_an_overload_ends_in_time_although_the_steward_dies_and_every_sender_is_five_slow_hops_away():
-    assert "overload" not in broken(12021, "death")
+    scenario, hazards = draw(12021, "death")
+    for each in (replace(scenario, seed=seed) for seed in range(12)):  # About half of the hops' delays are too long.
+        assert "overload" not in check(each, Simulation(each, hazards).finish())
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is preempted 0.05 s late")
@@ -36,7 +41,6 @@ def test_a_far_rival_is_preempted_in_time_by_a_steward_two_or_three_hops_from_th
     assert "overload" not in broken(seed, trouble)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is cut 2.18 s after the fall, which is not traced")
 def test_a_raise_that_crosses_a_slight_fall_is_cut_in_time():
     assert "overload" not in broken(21042, "second fall")
 

@@ -7,8 +7,8 @@ stream that is about to resume.
 Every steward orders its queue in the same way, so two starts cannot each keep what the other waits for. A start that
 waits in another zone takes no room that a ready one could use. Two rules save rounds of news between the zones:
 
-- A start that loses its turn is not turned down while its home may have every reservation, as long as it fits. Its
-  reservation is only withdrawn, which stops it unless it is complete.
+- A start of a backlog that loses its turn is not turned down while its home may have every reservation, as long as it
+  fits. Its reservation is only withdrawn, which stops it unless it is complete.
 - The starts of a backlog share the room that is left over while they wait elsewhere, and so need only that last zone.
 """
 
