@@ -218,7 +218,7 @@ class Steward:
         self.members: dict[Session, _Member] = {}
         links = stand_in(acquire=lambda guard, *_, **__: _Link(guard), release=ignore)
         allocator = stand_in(set_path=self.paths.setdefault, remove_path=self.paths.pop)
-        self.books = Books(stand_in(on_era=ignore, lose=ignore), links, allocator)
+        self.books = Books(stand_in(on_era=ignore, lose=ignore, is_in_crowded_air=True), links, allocator)
 
     def state(self) -> object:
         """The order in which members first wrote is left out, as nothing depends on it."""

@@ -7,7 +7,8 @@ hold seats, and whatever airtime they held when they were last listed.
 
 import math
 from collections import defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, fields
+from operator import attrgetter
 from typing import TypeAlias
 
 from msgspec.structs import replace
@@ -23,6 +24,8 @@ from airfare.protocol.zones.messages import LEAD, Claim, Lead
 from airfare.protocol.zones.roll import Member, Roll
 
 FlowKey: TypeAlias = tuple[str, int]
+
+_planned_facts = attrgetter(*(each.name for each in fields(PathFacts) if each.name != "is_promised"))
 
 
 @dataclass(eq=False, slots=True)
@@ -137,7 +140,7 @@ class Books:
             while tenure.usable and tenure.usable[0].version < lead.version:
                 del tenure.usable[0]
             if record.led and len(record.tenures) == 1 and len(record.entries) == len(lead.stamps):
-                self._describe(record, record.led, tenure)
+                self._describe_again(record, record.led, tenure)
                 return
         else:
             self._take_lead(entry)
@@ -272,6 +275,7 @@ class Books:
             path.takes_rulings = chief.entry.member.is_present and not chief.is_spent
             path.is_whole = len(listed) == len(chief.lead.stamps) and _has_both_ends_of_owned_links(listed)
             self._describe(record, path, chief)
+            self._allocator.set_path(path)
         elif record.led:
             self._allocator.remove_path(record.led)
             del self._record_of[record.led]
@@ -295,7 +299,18 @@ class Books:
         path.rent = 0 if lead.rent == FREE else from_log_scale(lead.rent)
         contact_s = chief.entry.member.delay_s
         path.round_trip_s, path.delay_s, path.explain = 2 * contact_s, contact_s + lead.delay_ms / 1000, lead.explain
-        self._allocator.set_path(path)
+
+    def _describe_again(self, record: _Record, path: PathFacts, chief: _Tenure) -> None:
+        """A third of a start's leads only pass a permit on. In a backlog or a crowd, those get no plan of their own.
+
+        Elsewhere they do, since queues then move sooner, and a raise that has crossed a fall is cut in time.
+        """
+        before = _planned_facts(path)
+        self._describe(record, path, chief)
+        may_wait = self._roll.is_in_crowded_air or (not path.standing and path.terms.waited_s)
+        is_permitted = record.ruling and record.ruling.reserved and not record.ruling.obstacle
+        if not (may_wait and is_permitted and _planned_facts(path) == before):
+            self._allocator.set_path(path)
 
     def _review_leftovers(self, record: _Record, entries: list[_Entry]) -> None:
         led, held = record.led, _held(record)

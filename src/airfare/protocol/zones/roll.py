@@ -71,6 +71,10 @@ class Roll:
         self._called_all_at = -math.inf
         self._alarm = Alarm(self._clock, lambda: self.decide(self._review))
 
+    @property
+    def is_in_crowded_air(self) -> bool:
+        return self._peers.pace.is_in_crowded_air
+
     def close(self) -> None:
         self._alarm.cancel()
 
