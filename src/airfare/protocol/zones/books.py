@@ -301,13 +301,13 @@ class Books:
         path.round_trip_s, path.delay_s, path.explain = 2 * contact_s, contact_s + lead.delay_ms / 1000, lead.explain
 
     def _describe_again(self, record: _Record, path: PathFacts, chief: _Tenure) -> None:
-        """A third of a start's leads only pass a permit on. In a backlog or a crowd, those get no plan of their own.
+        """A third of a start's leads only pass a permit on. In a crowd, or for a backlog's stream, those get no plan.
 
         Elsewhere they do, since queues then move sooner, and a raise that has crossed a fall is cut in time.
         """
         before = _planned_facts(path)
         self._describe(record, path, chief)
-        may_wait = self._roll.is_in_crowded_air or (not path.standing and path.terms.waited_s)
+        may_wait = self._roll.is_in_crowded_air or path.terms.waited_s
         is_permitted = record.ruling and record.ruling.reserved and not record.ruling.obstacle
         if not (may_wait and is_permitted and _planned_facts(path) == before):
             self._allocator.set_path(path)
