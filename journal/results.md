@@ -8,11 +8,13 @@ Each row links to the entry that has its method and all its runs. A miss is bold
 
 | what was measured | aim | result |
 | --- | --- | --- |
+| [The picture of `peak` on 1,000 real relays](where-the-time-goes.md#after-the-changes), three seeds | 0.98 | **0.969, 0.971, 0.963** |
+| its starts, in s: the median; the slowest 1% | 0.5; 2 | **0.8; 2.1 to 3.1** |
 | [A simulated evening's picture](the-ledgers-last-wrong-answers.md), one run | 0.98 | **0.973** |
 | [The same with 600 relays, before and after the deadlines for cuts](deadlines-for-cuts.md), which were mended afterwards | 0.98 | **0.973, 0.970** |
 | [A simulated storm's picture, before and after those deadlines](deadlines-for-cuts.md), two seeds | | 0.914, 0.933; 0.891, 0.920 |
-| [The 51 wrong answers of 3.0 that are still wrong](which-wrong-answers-no-design-avoids.md#all-51-items), at least in part; all the [known issues](../docs/known-issues.md) that are marked Wrong | 0 | **16; 23** |
-| [Wrong runs of chaos after those deadlines](deadlines-for-cuts.md#chaos-and-real-relays): usual ones; aimed at stewards | 0 | **3 of 1,800; 3 of 300** |
+| The [known issues](../docs/known-issues.md) that are marked Wrong | 0 | **12** |
+| [Fresh runs of chaos](where-the-time-goes.md#chaos): wrong; late | 0 | **19 and 25 of 5,024** |
 | [The gate's dry video over a fixed tree's](households-pay-prices.md#the-benchmark), medians of nine seeds with Cubic and BBR | 1.1 | 1.13, **1.04** |
 | its video in a fade | 1.7 | 2.15, 1.85; **five runs of 18 miss** |
 | its dry downloads | 0.75 | **0.72**, 0.81 |
@@ -20,12 +22,12 @@ Each row links to the entry that has its method and all its runs. A miss is bold
 | a call's loss in its worst 15 s | 1% | 0.2% at most |
 | what that call's 95th percentile gains, ms | 50 | **56**, 40 |
 | [The gate's video in a second trial](trying-the-new-gate.md#against-a-fixed-htb-tree), eight evenings: when dry; in a sector's fade; in a tower's | 1.1; 1.7; 1.7 | **0.99 to 1.08; 1.57** to 1.84; 1.92 to 2.27 |
-| [VMAF over the best plain shaper on shared air](../docs/packets.md#results), one to three runs: `valley`, `crowded`, `storm`, `ford`, `hamlet` | 3 | **0.7,** 3.3, **-4.6, 0.0, 0.4** |
+| [VMAF over the best plain shaper on shared air](../docs/packets.md#results), one to three runs: `valley`, `crowded`, `storm`, `ford`, `hamlet` | 3 | **0.7,** 3.3, **about 1, 0.0, 0.4** |
 | its downloads, as a share of that shaper's | 90% | **40 to 75%** |
 | [A gate for 3,000 households and 300 sectors](../docs/tree.md#measured), % of a core: busy; with 30 sectors faded | | 33 to 43; 52 to 53 |
-| [3,000 streams on eight Linux interfaces are back](a-class-where-the-stream-leaves.md#the-whole-evening), in s, one run: after a crash; after a lost disk | 10 | **10.5; 20.4** |
+| [3,000 streams on eight Linux interfaces are back](a-gateway-that-recovers-in-time.md#the-final-code), in s: after a crash; after a lost disk; after being cut off | 10 | 7.5 to 9.8; **11.1; 10.9** |
 | the same on emulated radios, where they may have become slower: after a crash; after a lost disk | 10 | 7.2, and **9.3 to 10.7** in three shorter runs; **13.3** |
-| that gateway's peak memory, MB: on Linux radios; on emulated ones | 250 | **290**; 233 |
+| that gateway's peak memory, MB: on Linux radios; on emulated ones | 250 | **294**; 233 |
 | [A year's history of 3,000 households](a-history-in-blocks.md#results): its file; its share of a core; its ranking | 1 GB; 2%; 1 s | 840 MB; 1.6%; **1.03 s** |
 
 ### On 600 real processes

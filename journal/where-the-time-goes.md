@@ -71,3 +71,64 @@ On sixteen machines a probe between all pairs saw no gap during the runs, and th
 
 **The town is the hard case, and it is open.** No relay is short of processor time there. The mean stream waits 2.5 s for boot and the ledger, 2.2 s for its route, 4.4 s for airtime and 1 s for fences, against a limit of 2.6 s at most.
 Over 1,000 stewards take office within two seconds, and most soon leave it. Each change voids permits, and a roll call across a zone of slow, lossy hops takes 2 to 3 s. A relay that remembered its steward would need no election, which has not been tried.
+
+## After the changes
+
+`8976c1ae` and `4726068b` ran in turn on the same sixteen machines, on three fresh seeds with an evening of 75 s. The second has both changes above, and a quicker recovery of the ledger, new deadlines for cuts and a new queue of starts. A few small commits came after it.
+No run broke a promise, and the probe between the machines saw no gap.
+
+| seeds 82041, 82042, 82043 | before | after | aim |
+| --- | --- | --- | --- |
+| picture, from 18 s until the cut | 0.963, 0.959, 0.958 | **0.969, 0.971, 0.963** | 0.98 |
+| a start's median, s | 0.78, 0.83, 0.79 | 0.80, 0.79, 0.78 | 0.5 |
+| the slowest 1% of starts, s | 2.2, 2.4, 2.3 | 3.1, 2.1, 2.1 | 2 |
+| the median stream's return, s | 4.1, 3.9, 3.9 | 3.8, 3.6, 4.0 | |
+| the slowest 1% of returns, s | 7.0, 7.4, 7.2 | 6.2, 6.2, 7.8 | 3 |
+| the last return, s | 8.2, 7.9, 9.5 | 7.5, 7.4, 8.2 | 10 |
+| the busiest relay, % of a core | 30, 27, 33 | 35, 27, 35 | 17 |
+
+So the picture gained 0.6 to 1.2 points, which is less than the 1.4 of the first trial. Starts are no quicker. **The old code also returned within 10 s here,** so the first table's 14.5 s needed starved machines as well as a late hub.
+
+This is the table of the new code's first seed, which had the slowest starts.
+
+| | the opening rush | the evening | the return from a power cut |
+| --- | --- | --- | --- |
+| **took; the limit** | 13.5 s; 10.3 s | 54.7 s; 54.2 s | **7.5 s; 0.4 s** |
+| relays finished: half, 90%, last | 10.3, 11.6, 13.5 s | 48.0, 53.5, 54.7 s | 4.2, 5.9, 7.5 s |
+| **one stream: median, slowest 1%** | **1.04, 3.65 s** | **0.62, 1.76 s** | **3.8, 6.2 s** |
+| its limit | 0.25, 0.35 s | 0.20, 0.35 s | 0.30, 0.40 s |
+| the mean relay up to the 90%: computing, sending, on disk, no core, waiting | 3.1, 0.1, 2.7, 1.9, 95% | 2.2, 0.1, 0.8, 0.8, 97% | 3.9, 0.2, 4.1, 8.8, 87% |
+| the ten busiest relays, likewise | 41, 0.7, 17, 2, 57% | 27, 0.7, 9, 1, 71% | 29, 0.5, 7, 12, 59% |
+| the mean stream waited for | its route 0.39 s, fences 0.32, batches 0.18, replicas 0.11, airtime 0.10, its sender to hear 0.08 | its route 0.31 s, airtime 0.11, batches 0.09, replicas 0.07, fences 0.06 | boot and the ledger 1.4 s, its route 1.0, fences 1.0, airtime 0.5 |
+| why the last were last | A slower machine, it seems: 29 of the slowest 31 began at one gateway, which was on disk for half the time and had no core for a tenth. | Waiting for others: its route 0.77 s, fences 0.72. | A slower machine: 20 of the slowest 30 began at that gateway, which had no core for a fifth of the time. Their routes took 2.5 s. |
+
+## What stands in the way
+
+A start is at three to four times its limit, and a return at thirteen times. The aim is twice.
+
+- **Fences that do not stand yet** cost every returning stream a second, and a third of the rush's starts. They could rise from the seats that a relay has saved, or when a flow opens.
+- **Turns.** A busy gateway exceeds its 400 kbps, and so sends only in turns, for 70 to 90% of a rush or a return. An earlier study found that the ledger sends three quarters of those bytes, since each row goes whole to every replica twice.
+- **Three rounds of HTTP** for each start take 0.26 s in the rush.
+- **Boot, handshake and ledger** take 1.4 s before a returning stream sets out.
+- **Processor time** is spread thinly. In a sample of the busiest hub, plans were the largest part, and no function had over 6%.
+
+## Chaos
+
+Five eighths of these seeds are of the usual kinds, a quarter are aimed at stewards, and an eighth have long routes.
+
+| code | runs | wrong | late |
+| --- | --- | --- | --- |
+| after the first new deadlines for cuts | 2,000 | 7, of which three were new needless preemptions that were then mended | 6 |
+| `d3ad888b` | 2,400 | 6 | 18 |
+| `2645efb2` | 5,024 | 19 | 25 |
+
+The last 19 are not traced. We never ran so many on the old code, so we do not know whether the rate has risen.
+
+| what chaos found | seeds |
+| --- | --- |
+| a needless preemption; the first two are wrong at `8976c1ae` too | 83807103, 50083009087, 50083025077, 100083027069, 83729020 |
+| an overload, among starved stewards | 100083011010, 100083011019, 100083522066 |
+| a stall that was reported 0.64 s late, among starved stewards | 100083506116 |
+| a stall on a whole route | 100083011000 |
+| the dip at the end of a wait of ten minutes | 50083017102 |
+| no answer | 100083506022, 100083506155, 100083011151, 100083514077, 100083019024, 100083027117, 100083530048, 83831095 |
