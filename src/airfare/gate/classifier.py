@@ -30,6 +30,7 @@ from airfare.radio.linux.ebpf import (
     jump_if,
     load,
     look_up,
+    read_ip_header,
     store,
 )
 from airfare.radio.linux.kernel import Address
@@ -302,11 +303,6 @@ def _read_headers(direction: Direction) -> Program:
     """Puts the household's end of the packet in the key, with its transport protocol, ports and DSCP beside it."""
     to_v4, to_v6 = (16, 24) if direction is Direction.DOWN else (12, 8)
 
-    def read(size: int) -> Program:
-        place = compute(R3, "=", STACK), compute(R3, "+", _HEADER)
-        arguments = compute(R1, "=", PACKET), compute(R2, "=", 0), *place, compute(R4, "=", size), compute(R5, "=", 1)
-        return [*arguments, call(Helper.LOAD_BYTES), jump_if(R0, "!=", 0, "pass")]
-
     def copy(size: int, offset: int, to: int) -> Program:
         return [load(R1, size, STACK, _HEADER + offset), store(4, STACK, to, R1)]
 
@@ -318,7 +314,7 @@ def _read_headers(direction: Direction) -> Program:
         load(R1, 4, PACKET, _PROTOCOL),
         jump_if(R1, "==", socket.htons(0x86DD), "ipv6"),
         jump_if(R1, "!=", socket.htons(0x0800), "pass"),
-        *read(24),
+        *read_ip_header(PACKET, 24, _HEADER, "pass"),
         *(store(4, STACK, _ADDRESS + at, _word(_MAPPED[at : at + 4])) for at in (0, 4, 8)),
         *copy(4, to_v4, _ADDRESS + 12),
         *copy(1, 9, _TRANSPORT),
@@ -327,7 +323,7 @@ def _read_headers(direction: Direction) -> Program:
         compute(R2, ">>", 2),
         jump("read"),
         "ipv6",
-        *read(44),
+        *read_ip_header(PACKET, 44, _HEADER, "pass"),
         *(each for at in (0, 4, 8, 12) for each in copy(4, to_v6 + at, _ADDRESS + at)),
         *copy(1, 6, _TRANSPORT),
         *copy(4, 40, _PORTS),

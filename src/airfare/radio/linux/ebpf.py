@@ -22,6 +22,8 @@ _ARRAY, _RECENT_HASH, _PREFIX_TRIE, _CLASSIFIER, _TCX_EGRESS = 2, 9, 11, 3, 47
 _SOCKET_FILTER, _ATTACH_BPF = 1, 50  # a kind of program, and a socket option
 _NO_PREALLOCATION, _MAPPABLE = 1, 1 << 10
 _LOG_BYTES = 1 << 16
+_LENGTH, _FROM_IP_HEADER = 0, 1  # a field of `struct __sk_buff`, and BPF_HDR_START_NET
+_HEADERS_BYTES = 128  # more than a link's header, an IP header and the ports
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -39,7 +41,8 @@ class Helper(IntEnum):
     MEND_CHECKSUM = 10  # bpf_l3_csum_replace
     REDIRECT = 23
     LOAD_FROM_FRAME = 26  # bpf_skb_load_bytes
-    LOAD_BYTES = 68  # bpf_skb_load_bytes_relative
+    PULL_DATA = 39
+    LOAD_LINEAR = 68  # bpf_skb_load_bytes_relative, which fails on any byte that lies in the packet's pages
 
 
 class Instruction(NamedTuple):
@@ -99,6 +102,30 @@ def look_up(map_fd: int, key_offset: int, otherwise: str) -> Program:
 def update(map_fd: int, key_offset: int, value_offset: int) -> Program:
     value = point_at(Register.R3, value_offset)
     return [*_name_key(map_fd, key_offset), *value, compute(Register.R4, "=", 0), call(Helper.UPDATE)]
+
+
+def read_ip_header(packet: Register, size: int, stack_offset: int, otherwise: str) -> Program:
+    """Copies bytes from the start of the IP header to the stack. A program can use it once for each size.
+
+    Some drivers leave even the headers in pages. Those are then pulled into the linear part, which only tc can do.
+    """
+    pull, done = f"pull {size} bytes", f"has {size} bytes"
+    r0, r1, r2, r3, r4, r5, *_ = Register
+    place = compute(r1, "=", packet), compute(r2, "=", 0), *point_at(r3, stack_offset)
+    copy = *place, compute(r4, "=", size), compute(r5, "=", _FROM_IP_HEADER), call(Helper.LOAD_LINEAR)
+    return [
+        *copy,
+        jump_if(r0, "==", 0, done),
+        load(r2, 4, packet, _LENGTH),
+        jump_if(r2, "<=", _HEADERS_BYTES, pull),
+        compute(r2, "=", _HEADERS_BYTES),
+        pull,
+        compute(r1, "=", packet),
+        call(Helper.PULL_DATA),
+        *copy,
+        jump_if(r0, "!=", 0, otherwise),
+        done,
+    ]
 
 
 def _name_key(map_fd: int, key_offset: int) -> Program:

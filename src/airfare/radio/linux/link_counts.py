@@ -64,12 +64,12 @@ class LinkCounts:
 
 def _program(map_fd: int) -> Program:
     place = point_at(R3, _FRAME)
-    header = compute(R2, "=", 0), *place, compute(R4, "=", _ETHERNET_BYTES + _IPV6_BYTES), compute(R5, "=", 0)
+    header = compute(R2, "=", 0), *place, compute(R4, "=", _ETHERNET_BYTES + _IPV6_BYTES)
     return [
         compute(PACKET, "=", R1),
         *(store(8, STACK, at, 0) for at in range(_FRAME - _FRAME % 8, 0, 8)),
         *header,
-        call(Helper.LOAD_BYTES),
+        call(Helper.LOAD_FROM_FRAME),
         jump_if(R0, "!=", 0, "end"),
         load(R1, 4, PACKET, _DIRECTION),
         store(8, STACK, _KEY + 8, R1),

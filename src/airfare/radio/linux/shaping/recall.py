@@ -26,6 +26,7 @@ from airfare.radio.linux.ebpf import (
     load,
     look_up,
     point_at,
+    read_ip_header,
     store,
     update,
 )
@@ -92,10 +93,6 @@ def _passing() -> Program:
 def _read_flow() -> Program:
     """Fills the key and `DSCP`. A fragment counts as having no ports, since only the first has them."""
 
-    def read(size: int) -> Program:
-        arguments = compute(R1, "=", PACKET), compute(R2, "=", 0), *point_at(R3, _HEADER), compute(R4, "=", size)
-        return [*arguments, compute(R5, "=", 1), call(Helper.LOAD_BYTES), jump_if(R0, "!=", 0, "pass")]
-
     def copy(offset: int, to: int, words: int = 1, size: int = 4) -> Program:
         pairs = ((load(R1, size, STACK, _HEADER + offset + at), store(4, STACK, to + at, R1)) for at in (0, 4, 8, 12))
         return [each for pair in list(pairs)[:words] for each in pair]
@@ -107,7 +104,7 @@ def _read_flow() -> Program:
         load(R1, 4, PACKET, _PROTOCOL),
         jump_if(R1, "==", _IPV6, "ipv6"),
         jump_if(R1, "!=", _IPV4, "pass"),
-        *read(24),
+        *read_ip_header(PACKET, 24, _HEADER, "pass"),
         store(2, STACK, _DESTINATION + 10, 0xFFFF),
         *copy(12, _SOURCE),
         *copy(16, _DESTINATION + len(MAPPED)),
@@ -120,7 +117,7 @@ def _read_flow() -> Program:
         load(R2, 4, STACK, _HEADER + 20),
         jump("ports"),
         "ipv6",
-        *read(44),
+        *read_ip_header(PACKET, 44, _HEADER, "pass"),
         *copy(8, _SOURCE, 4),
         *copy(24, _DESTINATION, 4),
         *copy(6, _TRANSPORT, size=1),
