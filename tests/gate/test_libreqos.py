@@ -94,6 +94,13 @@ def test_version_3s_file_gives_the_tree_and_the_circuits(config):
     assert way(listing, "10.64.0.1") == ["Hill (t)", "Hill (n)"]
 
 
+def test_a_circuit_of_version_3_has_its_devices_addresses_too(config):
+    network = version_3()
+    network["circuits"][0]["devices"] = [{"id": "d", "ipv4": ["10.64.0.1", "10.64.0.9"], "ipv6": ["fd00:1::/56"]}]
+    (barn,) = read_listing(config(network=network)).households.listed
+    assert barn.prefixes == ("10.64.0.1/32", "10.64.0.9/32", "fd00:1::/56")
+
+
 @pytest.mark.parametrize(
     ("network", "cause"),
     [

@@ -45,12 +45,24 @@ class _Match(Struct, frozen=True):
     prefixes: tuple[str, ...] = ()
 
 
+class _Device(Struct, frozen=True):
+    ipv4: tuple[str, ...] = ()
+    ipv6: tuple[str, ...] = ()
+
+
 class Circuit(Struct):
     id: str
     parent: str
     plan: Plan
     display_name: str | None = None
     match: _Match = _Match()
+    devices: tuple[_Device, ...] = ()
+
+    @property
+    def prefixes(self) -> list[str]:
+        """LibreQoS shapes the devices' addresses, and does not check that `match` has them all."""
+        addresses = (each for device in self.devices for each in (*device.ipv4, *device.ipv6))
+        return list(dict.fromkeys((*self.match.prefixes, *addresses)))
 
 
 @dataclass

@@ -108,8 +108,7 @@ def _network(text: str, place: str, notes: Notes, *, has_circuits: bool = False)
 def _row_of(circuit: libreqos.Circuit) -> Row:
     plan, name = circuit.plan, tidy(circuit.display_name or circuit.id)
     rates = (plan.ceil_down_mbps, plan.ceil_up_mbps), (plan.commit_down_mbps, plan.commit_up_mbps)
-    place, prefixes = f"the circuit {circuit.id!r}", list(circuit.match.prefixes)
-    return Row(place, circuit.id, name, prefixes, *rates, link_ids=(circuit.parent,))
+    return Row(f"the circuit {circuit.id!r}", circuit.id, name, circuit.prefixes, *rates, link_ids=(circuit.parent,))
 
 
 def _link_of(node: libreqos.Node) -> StatedLink:
