@@ -165,3 +165,22 @@ Each would have let the audit pass a run that it fails today. All three runs are
 | The fixtures of `video/` | Files of random bytes got real headers or a place in the manifest. |
 | `model/test_room.py` | An expected failure passes, with an exact figure inside its old range. |
 | Test doubles and fluid models | They follow the code. |
+
+# The changes since `a6db5245`
+
+This part is model-reviewed too, by a model that wrote none of the changes, apart from the new tests that it names as its own.
+
+## The last changes before `cb7cfd6a`
+
+[Their author said](quicker-queues.md#four-tests-that-the-merged-changes-turned-red) that nobody else had read these. No limit, timing, workload or seed of a passing test changed, and none became an expected failure.
+
+| change | verdict |
+| --- | --- |
+| The dying steward's expected failure in `zones/test_falls.py` plays twelve draws of its mesh. | As strict. It can pass only if all twelve do. Its first draw, which had begun to pass, is no longer played. |
+| The raise that crosses a fall, in the same file, lost its mark. | As strict, with the same seed. The known issues kept a marked line for crowds and backlogs. |
+| The stand-in for a roll in `verify/books/machines.py` says that the air is crowded. | As strict. The model then takes the branch that skips a plan, as it did before. The other branch only tells the allocator of a path again, which the model ignores. |
+| `lab/chaos/test_needless_preemptions.py` is a new expected failure. | It stops at the first of its five seeds that fails, so it shows nothing of the other four. |
+| The handshake reads the 16 counters before a restarted neighbour's proof. | Safe. It applies only to an epoch that this run has never verified, and whose earlier datagrams were already held and read. In 20,000 random stories of restarts, returns and recordings, it let no datagram be read twice. It had no test, and the reviewer added `transport/test_handshake.py`. |
+| `_is_under_way` and `_may_finish` in admission. | Safe, by reading. Each start that may hold a reservation is in exactly one of the three sums that a turn is checked against. Starts that are under way cannot wait for each other in a ring, since the most junior is told that it is queued. |
+
+Those stories showed one older flaw. A held datagram that has overtaken the proof is not marked as seen, so one copy of it is read again. That does no more harm than a datagram that is delayed.
