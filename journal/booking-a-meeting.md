@@ -23,6 +23,19 @@ At the gate, a second prefix trie notes which meeting has sent a household somet
 
 On a real gate and a sector of 18 Mbps with two downloads, a late third household with a booking of 12 Mbps gets over 10.5, and under 9 once the booking is cancelled (`tests/gate/test_bookings.py`).
 
-## What is left
+## A title or a priority
 
-A title or a priority cannot be booked. That needs starts that are exempt from the limit, which is a rule in the steward's admission.
+The origin's viewers have streams, and the booked room is kept from streams. So a meeting at our own origin was the one kind that could not be booked. These designs were weighed on paper, and only the last was built.
+
+| design | why not |
+| --- | --- |
+| Starts that are exempt from the booking's limit | The steward's groups are made of links, so a booked stream would need a tail of its own, with a fence, and a reroute when the meeting ends. It also guarantees only a base layer, not the booked rate. |
+| Lift the limit by one seat for each booked start | Another start can take that room first. The seat could then be taken back only by an eviction. |
+| A seat only after a start has been refused | Early viewers would be held to their base layers while late ones had the booked rate. |
+| **The origin seats the household, and gives up its stream** | The gate already gives a seated household its rate, and the origin already serves viewers with no grant. The protocol does not change. |
+
+The relay counts these seats, and does not save them, since the origin asks again every 10 s. An origin that gets no answer keeps its viewers seated.
+
+On a real gate, a sector of 18 Mbps had a booking of 12, a stream that took the rest, and two downloads. A further start was refused, and a late viewer of the title got over 10 Mbps from the origin (`tests/gate/test_bookings.py`).
+
+A wrong guess: the first browser test across a gap and a tail dropped only IP at the last router, and waited for `stalled`. The player's buffer was full and the router still answered ARP, so nothing showed the cut, and the origin ended the idle stream after 18 s. The test now drops ARP too, as a dead router does.

@@ -2,17 +2,21 @@
 
 import asyncio
 import subprocess
+import time
+from urllib.request import urlopen
 
 import pytest
 
-from airfare.gate.meetings import SEAT_S, Meetings
-from airfare.model.bookings import Meeting
+from airfare.gate.meetings import Meetings
+from airfare.model.bookings import SEAT_S, Meeting
 from airfare.model.stream import Result, State
 from airfare.model.tree import StatedLink
 from airfare_lab.packets.rooftop import AIRFARE
 from tests.gate.test_gate import Valley, rates
 from tests.gate.towers import Towers, got_kbps
 from tests.radio.linux.roofs import stream, wait
+from tests.video.test_broken_path import start_origin
+from tests.video.titles import write_title
 
 SERVER = "198.51.100.3"
 
@@ -105,5 +109,36 @@ def test_streams_are_refused_the_room_of_tomorrows_meeting_and_a_booking_evicts_
         booking(valley, "cancel", "council")
         await asyncio.sleep(3)
         assert await start("later", 5000) is Result.OK
+
+    valley.play(story)
+
+
+@pytest.mark.realtime
+def test_a_late_viewer_of_a_booked_title_gets_its_rate_from_the_origin_although_streams_are_refused(roofs, tmp_path):
+    (television := tmp_path / "television").mkdir()
+    (write_title(television / "council") / "large.m4s").write_bytes(bytes(40_000_000))
+    valley = Valley(roofs).start()
+    url = start_origin(valley.gateway, television)
+    words = "add", "council", "--title", "council", "--mbps", "12", "--viewers", "1", "--at", "now", "--hours", "1"
+    assert booking(valley, *words).startswith("council has 12 Mbps of the title council")
+
+    def fetched_kbps():
+        with valley.homes[7][0].entered():
+            urlopen(f"{url}council/manifest.mpd").close()
+            with urlopen(f"{url}council/large.m4s") as answer:
+                for seconds in 8, 4:  # The first spell is for the shares to settle.
+                    since, size = time.monotonic(), 0
+                    while time.monotonic() < since + seconds:
+                        size += len(answer.read(16_000))
+                return size / 125 / (time.monotonic() - since)
+
+    async def story(client):
+        async def start(name, kbps):
+            return (await client.start(stream(name, valley.homes[8][1], ((kbps, 50.0),)))).result
+
+        assert (await start("early", 5300), await start("late", 500)) == (Result.OK, Result.REFUSED)
+        assert sum(await rates([valley.transfer(8), valley.transfer(9)])) > 9000
+        assert await asyncio.to_thread(fetched_kbps) > 10_000
+        assert (await client.session("early")).grant.state is State.ACTIVE
 
     valley.play(story)

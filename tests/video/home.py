@@ -14,6 +14,8 @@ from msgspec import UNSET
 from yarl import URL
 
 from airfare.client import Client
+from airfare.daemon.seats import Seats
+from airfare.model.bookings import Attendance, Meeting
 from airfare.model.following import Bulletin, Order
 from airfare.model.status import RelayStatus
 from airfare.model.stream import BUSY, Cause, Grant, Reply, Result, State, Why
@@ -45,6 +47,8 @@ class Home:
         self.by_asker: set[str] = set()
         self.ended_s = self.listings = 0
         self.dead_end = UNSET
+        self.meetings: dict[str, Meeting] = {}  # that are on
+        self.seats = Seats()
         self.starts: dict[str, dict] = {}  # as revised
         self.revisions: list[dict] = []  # that were asked for
         self.grants: dict[str, Grant] = {}
@@ -55,6 +59,7 @@ class Home:
         self.app.add_routes([web.get("/v1/grants", self._follow), web.get("/v1/status", self._status)])
         self.app.add_routes([web.put(f"{stream}/cap", self._cap), web.get("/v1/streams", self._list)])
         self.app.add_routes([web.get(stream, self._show), web.put(f"{stream}/terms", self._revise)])
+        self.app.add_routes([web.put("/v1/seats", self._seat)])
 
     def grant(self, state: State, kbps: float = 0, cause: Cause | None = None) -> None:
         for name in self.grants:
@@ -141,8 +146,14 @@ class Home:
             self.own_caps[name] = int(number[2:]), self.caps[-1]
         return _reply(Reply(Result.OK, self.grants[request.match_info["name"]]))
 
+    async def _seat(self, request: web.Request) -> web.Response:
+        attendance = msgspec.json.decode(await request.read(), type=Attendance)
+        return web.Response(body=msgspec.json.encode(self.seats.take(0, self.meetings, attendance)))
+
     async def _status(self, request: web.Request) -> web.Response:
-        status = RelayStatus("a", self.is_ready, {}, (), (), 0, {}, shapes=self.shapes)
+        status = RelayStatus(
+            "a", self.is_ready, {}, (), (), 0, {}, shapes=self.shapes, meetings=tuple(self.meetings.values())
+        )
         return web.Response(body=msgspec.json.encode(status))
 
     async def _follow(self, request: web.Request) -> web.StreamResponse:

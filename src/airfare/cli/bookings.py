@@ -22,11 +22,15 @@ app = typer.Typer(no_args_is_help=True, help="Reserve a rate for each viewer of 
 @app.command()
 def add(
     name: Name,
-    source: Annotated[list[str], typer.Option(help="An address, prefix or host name of its servers. Repeat it.")],
     mbps: Annotated[float, typer.Option(help="For each viewer.")],
     viewers: Annotated[int, typer.Option(help="How many households may attend.")],
     at: Annotated[str, typer.Option(help=f"When it begins: now, or a time such as {COMING_EXAMPLES}.")],
     hours: Annotated[float, typer.Option(min=0.001, max=24 * 366, help="How long it lasts.")],
+    source: Annotated[
+        list[str] | None, typer.Option(help="An address, prefix or host name of its servers. Repeat it.")
+    ] = None,
+    title: Annotated[str | None, typer.Option(help="Or its folder at `airfare origin`.")] = None,
+    priority: Annotated[int | None, typer.Option(help="Or all that origins of at least this priority serve.")] = None,
     # Gains a booking at a relay that has no second disk. Off because the booking is lost with that disk. Turn it on
     # if you could book again. See journal/booking-a-meeting.md.
     one_disk: Annotated[bool, typer.Option("--one-disk", help="Agree that it is saved on one disk only.")] = False,
@@ -41,9 +45,10 @@ def add(
         times = {"since": int(since.timestamp()), "until": int((since + timedelta(hours=hours)).timestamp())}
     except (ValueError, OverflowError):
         fail(f"--at: expected now, or a time such as {COMING_EXAMPLES}")
-    sources = sorted({prefix for each in source for prefix in _prefixes(each)})
+    sources = sorted({prefix for each in source or () for prefix in _prefixes(each)})
+    known_by = {"sources": sources, "title": title, "priority": priority}
     try:
-        meeting = msgspec.convert({"sources": sources, "kbps": 1000 * mbps, "viewers": viewers} | times, Meeting)
+        meeting = msgspec.convert(known_by | {"kbps": 1000 * mbps, "viewers": viewers} | times, Meeting)
     except msgspec.ValidationError as error:
         fail(str(error).replace("`$.", "`"))
     _show(call(relay, token, lambda client: client.book(name, meeting, one_disk=one_disk)), as_json)
@@ -72,6 +77,12 @@ def _prefixes(source: str) -> list[str]:
         fail(f"--source: {source} is no address or prefix, and no such host is known")
 
 
+def _known_by(meeting: Meeting) -> str:
+    if meeting.sources:
+        return f"from {', '.join(meeting.sources)}"
+    return f"at priority {meeting.priority} or more" if meeting.title is None else f"of the title {meeting.title}"
+
+
 def _show(bookings: dict[str, Booking], as_json: bool) -> None:
     if as_json:
         typer.echo(msgspec.json.encode(bookings))
@@ -79,7 +90,5 @@ def _show(bookings: dict[str, Booking], as_json: bool) -> None:
         typer.echo("No bookings.")
     for name, booking in () if as_json else sorted(bookings.items(), key=lambda each: each[1].meeting.since):
         meeting = booking.meeting
-        rate = (
-            f"{rate_words(meeting.kbps)} from {', '.join(meeting.sources)} for each of {meeting.viewers:,} households"
-        )
+        rate = f"{rate_words(meeting.kbps)} {_known_by(meeting)} for each of {meeting.viewers:,} households"
         typer.echo(f"{name} has {rate}, {span_words(meeting.since, meeting.until)}.")

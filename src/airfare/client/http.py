@@ -34,7 +34,7 @@ from airfare.client.errors import (
 from airfare.client.feed import GrantFeed
 from airfare.client.follower import Follower
 from airfare.client.partings import PUT_OFF_S, Partings
-from airfare.model.bookings import Booking, Meeting
+from airfare.model.bookings import Attendance, Booking, Meeting, Seat
 from airfare.model.gate import GateAnswer, GateReport
 from airfare.model.history import BusiestHour, Series, Worst
 from airfare.model.households import HouseholdAnswer, ListedHousehold
@@ -241,6 +241,10 @@ class Client:
     async def cancel_booking(self, name: str) -> dict[str, Booking]:
         """Like `book`, it is not retried, since a late attempt could undo a later change."""
         return await self._try("DELETE", _named("bookings", name), dict[str, Booking], None)
+
+    async def take_seat(self, attendance: Attendance) -> Seat:
+        """A seated household needs no stream. The seat lapses unless this is repeated, so it is not retried."""
+        return await self._try("PUT", "/v1/seats", Seat, attendance)
 
     async def _sender_of(self, stream: Stream) -> dict[str, str]:
         """The parameter by which the home knows a layered stream's packets."""

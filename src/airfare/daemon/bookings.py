@@ -17,9 +17,10 @@ from msgspec import Struct
 from airfare.daemon.files import replace_durably
 from airfare.daemon.parameters import BadRequest, name_of, read_body
 from airfare.daemon.rooms import most_booked_kbps, objection, rooms_for
+from airfare.daemon.seats import Seats
 from airfare.daemon.setbacks import address_of
 from airfare.daemon.settings import Settings
-from airfare.model.bookings import MAX_BOOKINGS, Booking, Meeting
+from airfare.model.bookings import MAX_BOOKINGS, Attendance, Booking, Meeting, Seat
 from airfare.radio.base import Radio
 from airfare.radio.settings import LinuxSettings
 
@@ -45,7 +46,7 @@ class Bookings:
             log.error("no booking holds, because %s", self._damage)
         self._pending: dict[str, Booking] = {}
         self._kept: list[Booking] = []  # for which the radio keeps room
-        self._changing = asyncio.Lock()
+        self._changing, self._seats = asyncio.Lock(), Seats()
         self._keep_room()
 
     def listed(self) -> dict[str, Booking]:
@@ -56,6 +57,18 @@ class Bookings:
     def meeting_now(self) -> dict[str, Meeting]:
         return {name: each.meeting for name, each in self._coming().items() if each.meeting.since <= time.time()}
 
+    def seated_by_senders(self) -> tuple[Meeting, ...]:
+        return tuple(each for each in self.meeting_now().values() if not each.sources)
+
+    def seat(self, attendance: Attendance) -> Seat:
+        """No room is kept for a household that is behind no stated link, so a seat would give it nothing."""
+        if self.on_the_way_to(attendance.to) is None:
+            return Seat()
+        return self._seats.take(time.monotonic(), self.meeting_now(), attendance)
+
+    def seated(self) -> dict[str, list[str]]:
+        return self._seats.addresses(self.meeting_now())
+
     def on_the_way_to(self, to: str) -> str | None:
         way = self._settings.households.way_to(address) if (address := address_of(to)) else ()
         links = {f"link {link.name}" for link in way}
@@ -64,6 +77,7 @@ class Bookings:
     async def run(self) -> None:
         while True:
             await asyncio.sleep(TIDY_S)
+            self._seats.forget_lapsed(time.monotonic())
             self._keep_room()
 
     async def book(self, request: web.Request) -> dict[str, Booking]:

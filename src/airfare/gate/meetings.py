@@ -1,13 +1,11 @@
 """Gives a booked rate to the households that attend a meeting, in the order in which they came."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Protocol
 
 from airfare.gate.nodes import Household
 from airfare.gate.tree import Tree
-from airfare.model.bookings import Meeting
-
-SEAT_S = 30.0  # for which a household keeps its seat after the meeting's last packet, since players rest
+from airfare.model.bookings import SEAT_S, Meeting
 
 
 class Sources(Protocol):
@@ -35,6 +33,12 @@ class Meetings:
             self._meetings[self._last_number], self._seats[self._last_number] = meeting, {}
             for prefix in meeting.sources:
                 self._sources.book(prefix, self._last_number)
+
+    def seat(self, now: float, meeting: Meeting, households: Iterable[Household]) -> None:
+        """For a meeting that is on and has no sources. The relay counts its seats."""
+        number = next(number for number, each in self._meetings.items() if each == meeting)
+        for household in households:
+            self._seats[number][household], household.booked_kbps = now + SEAT_S, meeting.kbps
 
     def step(self, now: float) -> None:
         for seats in self._seats.values():

@@ -73,7 +73,7 @@ class Report(msgspec.Struct, frozen=True):
         if status is Status.ACTIVE and household.reservation.booking and not household.reservation.booking.cap:
             if_low = LOW_PICTURE if household.share(viewer) < viewer.top_kbps else ""
             message = "" if household.is_shaped else if_low
-        if status is Status.UNMANAGED and household.reservation.is_local:
+        if household.reservation.seating.is_seated or (status is Status.UNMANAGED and household.reservation.is_local):
             message = ""
         if status is Status.PREEMPTED and household.reservation.status is Status.ACTIVE:
             message = OTHER_SCREENS

@@ -7,12 +7,14 @@ import time
 from contextlib import suppress
 
 from airfare.client import Client, ClientError
+from airfare.model.bookings import Attendance, Meeting
 from airfare.model.ladder import Ladder
 from airfare.model.stream import QUIET_S, Borrowing, Match, Stream
 from airfare_video.memory import Memory
 from airfare_video.tasks import cancel
 from airfare_video.viewers.booking import (
     ROOM_MADE_S,
+    TURNED_AWAY_S,
     Booking,
     OnChange,
     Place,
@@ -43,6 +45,7 @@ class Bookings:
         self.relay_trouble: str | None = None
         self.relay_shapes = False
         """Whether the relay holds each stream's packets to its grant, as it did when it last answered."""
+        self.meetings: tuple[Meeting, ...] = ()  # that are on, and booked by a title or a priority
         self._client = client
         self._running: dict[asyncio.Task[None], Booking] = {}
         self._names = Names(terms.origin)
@@ -82,6 +85,7 @@ class Bookings:
             held = [booking for booking in self._starting() if not self.may_start_early(booking)]
             self.relay_trouble = None if status.ready or status.replicas else f"{relay} is still catching up."
             self.relay_shapes, self._relay_was_up_at = status.shapes, asked_at
+            self.meetings = status.meetings
             self._relay_lists_all = status.ready and not status.missing_voters and status.disks_read is None
             self._unread.note_doubts(status.in_doubt, knows_names=status.disks_read not in (0, 1))
             awaited = status.ready, status.in_doubt, status.missing_voters, status.unread, status.disks_read
@@ -95,6 +99,22 @@ class Bookings:
         elif before and not self.relay_trouble:
             log.info("%s is ready.", relay)
             self._may_list_more.set()
+
+    async def take_seat(self, place: Place, attendance: Attendance) -> bool | None:
+        """Returns None if the relay gives no answer. A household that an operator has capped or stopped gets none."""
+        if self._startup:
+            await self._startup.listed()
+        recipient = Recipient.at(place.address, place.to)
+        with suppress(ClientError, TimeoutError):
+            async with asyncio.timeout(CHECK_RELAY_S):
+                for booking in [each for each in self._running.values() if each.recipient == recipient]:
+                    if booking.was_admitted:
+                        self._interventions.note(await self._client.session(booking.name))
+                is_stopped = time.monotonic() < self._interventions.stopped_at(recipient) + TURNED_AWAY_S
+                if is_stopped or self._interventions[recipient].limit.kbps:
+                    return False
+                return (await self._client.take_seat(attendance)).booking is not None
+        return None
 
     async def watch_relay(self) -> None:
         while True:
