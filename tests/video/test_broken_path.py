@@ -1,9 +1,11 @@
-"""The watch page in a household's browser, behind real relays that shape, while its path is cut and mended.
+"""The pages in a household's browser, behind real relays that shape, while its path is cut and mended.
 
 origin, a - b - (switch) - c - household
+origin, a - b - c - d - household, where b and d run no relay
 """
 
 import json
+import re
 import shutil
 import socket
 
@@ -15,6 +17,7 @@ from airfare_video.origin.app import PAGE_FILES
 from airfare_video.packager import ffmpeg
 from tests.daemon.rooftops import wait_for
 from tests.radio.linux.conftest import roofs
+from tests.radio.linux.plain import chains
 from tests.radio.linux.roofs import PATIENCE_S
 
 __all__ = ["roofs"]
@@ -22,9 +25,13 @@ __all__ = ["roofs"]
 pytestmark = pytest.mark.realtime
 
 PATIENCE_MS = 120_000
-ORIGIN_PORT = 7480
+ORIGIN_PORT, MAP_PORT = 7480, 7470
 SUBNET = "10.64.1.0/24"
 FILM_S, UNBUFFERED_S = 2000, 1500
+DROP_EVERYTHING = (
+    "nft add table netdev cut",
+    "nft add chain netdev cut early { type filter hook ingress device to-c priority 0 ; policy drop ; }",
+)
 
 
 @pytest.fixture
@@ -84,3 +91,40 @@ def test_the_page_says_that_its_path_is_cut_and_plays_on_by_itself_once_that_is_
         page.wait_for_function(f"document.querySelector('video').currentTime > {UNBUFFERED_S + 1}")
         expect(page.locator("#notice")).to_be_empty(timeout=PATIENCE_MS)
         wait_for(lambda: "active" in states(), PATIENCE_S)
+
+
+def test_the_watch_page_and_the_map_follow_a_film_across_a_gap_and_a_tail_through_a_cut(roofs, television):
+    chains.chain(roofs, "abcd")
+    household, _ = chains.household(roofs, "abcd", 1)
+    roofs.route("dcba", "default")
+    (token := television.parent / "read.token").write_text("a-token-that-only-reads")
+    for name in "ac":
+        roofs[name].configure(f'[api]\nhost = "0.0.0.0"\nread_token_file = "{token}"')
+    chains.start_relays(roofs, "AbCd")
+    url = start_origin(gateway := roofs["a"], television)
+    command = AIRFARE, "map", "--token-file", token, "--host", gateway.v4
+    gateway.namespace.spawn(command, gateway.folder / "map.log")
+    with gateway.namespace.entered():
+        wait_for(lambda: socket.create_connection((gateway.v4, MAP_PORT)).close() is None, PATIENCE_S)
+    with household.entered(), sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
+        the_map, page = browser.new_page(), browser.new_page()
+        the_map.set_default_timeout(PATIENCE_MS), page.set_default_timeout(PATIENCE_MS)
+        the_map.goto(f"http://{gateway.v4}:{MAP_PORT}/")
+        page.goto(url)
+        page.get_by_role("link", name="Harvest").click()
+        page.wait_for_function("document.querySelector('video').currentTime > 0.5")
+        the_map.locator("#list a", has_text="video-").click()
+        both_kinds = re.compile("layer 1 of 1.*a → c ◇.*c → .* ◇.*Through routers with no relay", re.DOTALL)
+        expect(the_map.locator("#details")).to_contain_text(both_kinds, timeout=PATIENCE_MS)
+        assert roofs.status("a")["shapes"] and roofs.status("c")["shapes"]
+
+        roofs["d"].namespace.run(*DROP_EVERYTHING)
+        page.evaluate(f"document.querySelector('video').currentTime = {UNBUFFERED_S}")
+        expect(page.locator("#notice")).to_contain_text("cannot be reached", timeout=PATIENCE_MS)
+        wait_for(lambda: '"stalled"' in roofs.get("a", "/v1/streams"), PATIENCE_S)
+
+        roofs["d"].namespace.run("nft delete table netdev cut")
+        page.wait_for_function(f"document.querySelector('video').currentTime > {UNBUFFERED_S + 1}")
+        expect(page.locator("#notice")).to_be_empty(timeout=PATIENCE_MS)
+        expect(the_map.locator("#list")).to_contain_text("Mbps", timeout=PATIENCE_MS)
