@@ -23,9 +23,11 @@ The five cases of `tests/radio/linux/test_paged_packets.py` all failed before th
 | airMAX | UBNT-AirMAX-MIB, as LibreNMS keeps it | A station's capacities are columns 17 and 18, in kbps, its address is 10 and its time connected is 15. Airtime is in tenths of a percent. The MIB does call the transmit capacity the uplink's. |
 | airFiber | UBNT-AirFIBER-MIB | Transmit is column 6 and receive is 5, in bits a second. The far end's address is text, in column 46. The uptime is column 38, and the frequency is in MHz. |
 | LTU | UBNT-AFLTU-MIB | Transmit is column 3 and receive is 4, in kbps, and the address is 25. None of the objects that we ask of the three families is a `Counter64`, which version 1 of SNMP cannot carry. |
-| OpenWrt | rpcd's `iwinfo.c` | An unknown device gives status 4. A survey has `mhz`, `active_time` and `busy_time`, and one that fails gives status 0 with no data. |
+| ICMP timestamps | RFC 792, as several programs quote it | They count milliseconds since midnight, and any other time has its highest bit set. We ignore a time that is past the end of a day. |
+| OpenWrt | rpcd's `iwinfo.c`, libiwinfo and `linux/nl80211.h` | `thr` is the kernel's expected throughput, in kbps. An unknown device gives status 4. A survey has `mhz`, `active_time` and `busy_time`, and one that fails gives status 0 with no data. |
 | RouterOS | Its manual's registration table | `p-throughput` is the expected throughput to the peer, worked out every 5 s. `last-ip` is from the last packet received. |
 | `ShapedDevices.csv` | LibreQoS's `shaped_device.rs` | The headings, with `id` for `Anchor Node ID`, lists of addresses, and fractional rates. |
+| `network.json` | LibreQoS's `network_json.rs`, and its manual for version 2 | The names of the rates, and that a virtual site's children and circuits join its nearest real ancestor. |
 | `libreqos_network.json` | `libreqos_network.rs` | Version 2, the names and units of rates, parents by `id`, and the modes of matching. |
 
 ## Differences that are left
@@ -48,7 +50,6 @@ Each refusal names a line, a node or a field. One kind names the wrong cause: a 
 
 ## What was not checked
 
-- No real radio was polled. Neither rpcd nor RouterOS's manual states the unit of its expected throughput in the passages that were read, so kbps is still an assumption. So is the direction of airMAX's two figures.
-- The nftables rules, the offsets in ICMP's quotations and ICMP's timestamps were checked by reading only, and not against an RFC's text. Their tests do run on a real kernel.
-- `network.json` was compared only with LibreQoS's example, and not with its reader.
+- No real radio was polled. RouterOS's manual gives no unit for `p-throughput`, so kbps is still an assumption. So is the direction of airMAX's two figures.
+- Of the nftables rules, only those that count arrivals and answer pings were read, and none was compared with a document. Their tests do run on a real kernel.
 - The numbers were compared on amd64 only.
