@@ -79,3 +79,17 @@ def test_doubling_a_tower_gains_no_more_than_its_sectors_have_room_for():
     evening.add("north", 6)
     evening.record()
     assert 2000 < evening.use("tower").gain_kbps < 6000
+
+
+def test_the_time_in_which_the_gate_counted_nothing_does_not_lower_a_households_rate():
+    evening = Evening(StatedLink("north", mbps=12))
+    [household], records = evening.add("north", kbps=3000), Records(evening.tree, evening)
+    evening.run(20)
+    for step in range(120):
+        if 40 <= step < 80:
+            evening.now += 0.5
+            records.note_lapse()
+        else:
+            evening.run(0.5)
+        records.sample(evening.now, evening.now)
+    assert evening.use(household).kbps == pytest.approx(3000, rel=0.05)

@@ -76,6 +76,10 @@ class Records:
         probing.trips_s += arrived_at - sent_at
         probing.heard_at = arrived_at
 
+    def note_lapse(self) -> None:
+        """Packets that pass unshaped are not counted, so the time since the last sample is left out of the history."""
+        self._sampled_at = None
+
     def sample(self, now: float, unix_time: float) -> None:
         """Call it after each step of the tree."""
         if self._sampled_at is not None and now < self._sampled_at + SAMPLE_S:
