@@ -36,6 +36,8 @@ The origin's viewers have streams, and the booked room is kept from streams. So 
 
 The relay counts these seats, and does not save them, since the origin asks again every 10 s. An origin that gets no answer keeps its viewers seated.
 
+A model that reviewed the first form found that a seat could undo a cap: one that could not be read after a lost disk, and for 10 s one that was confirmed while the seat was asked for. It also found that a village gave up its whole stream for one seat. All three are mended, and the first two have tests.
+
 On a real gate, a sector of 18 Mbps had a booking of 12, a stream that took the rest, and two downloads. A further start was refused, and a late viewer of the title got over 10 Mbps from the origin (`tests/gate/test_bookings.py`).
 
 A wrong guess: the first browser test across a gap and a tail dropped only IP at the last router, and waited for `stalled`. The player's buffer was full and the router still answered ARP, so nothing showed the cut, and the origin ended the idle stream after 18 s. The test now drops ARP too, as a dead router does.

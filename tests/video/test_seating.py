@@ -3,6 +3,7 @@
 import asyncio
 import json
 
+import msgspec
 import pytest
 from aiohttp import web
 
@@ -109,3 +110,41 @@ async def test_a_seated_viewer_plays_on_while_the_relay_gives_no_answer(televisi
         home.fails = True
         await until(lambda: home.failures > 2)
         assert (await player.get("/council/small.m4s")).status == 200
+
+
+@in_a_loop
+async def test_a_cap_that_is_confirmed_while_the_seat_is_asked_for_ends_that_seat(television, monkeypatch):
+    class Raced(Home):
+        async def _seat(self, request):
+            self.cap_of[next(iter(self.starts))] = 1200
+            return await super()._seat(request)
+
+    monkeypatch.setattr("airfare_video.viewers.seating.ASK_EVERY_S", 600)
+    async with origin(television, home := Raced(), terms=Terms(origin="town")) as player:
+        assert await watch(player) == 200
+        home.meetings = COUNCIL
+        await until(lambda: home.cap_of)
+        while len(home.starts) < 2:
+            await player.head("/council/small.m4s")
+        await until_state(player, "active")
+        assert home.cap_in_force(list(home.starts)[-1]) == 1200
+
+
+@in_a_loop
+async def test_a_household_whose_cap_cannot_be_read_gets_no_seat(television):
+    class Unsure(Home):
+        async def _status(self, request):
+            status = msgspec.json.decode((await super()._status(request)).body)
+            return web.json_response(status | {"disks_read": 0})
+
+    async with origin(television, home := full(COUNCIL, Unsure)) as player:
+        assert await watch(player) == 503 and not any(home.seats.addresses(COUNCIL).values())
+
+
+@in_a_loop
+async def test_a_stream_that_also_serves_a_film_is_kept(television):
+    async with origin(television, home := Home()) as player:
+        assert (await watch(player, "screen/kitchen/film"), await watch(player)) == (200, 200)
+        home.meetings = COUNCIL
+        await asyncio.sleep(1)
+        assert await state(player) == "active" and not any(home.seats.addresses(COUNCIL).values())

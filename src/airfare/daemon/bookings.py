@@ -60,9 +60,13 @@ class Bookings:
     def seated_by_senders(self) -> tuple[Meeting, ...]:
         return tuple(each for each in self.meeting_now().values() if not each.sources)
 
-    def seat(self, attendance: Attendance) -> Seat:
-        """No room is kept for a household that is behind no stated link, so a seat would give it nothing."""
-        if self.on_the_way_to(attendance.to) is None:
+    def seat(self, attendance: Attendance, *, takes_newcomers: bool) -> Seat:
+        """A seat gives nothing to a household that is behind no stated link, or while no gate shapes.
+
+        One that has a seat keeps it through a gate's restart, since a stream might be refused.
+        """
+        is_wanted = takes_newcomers or self._seats.has(attendance.to)
+        if not is_wanted or self.on_the_way_to(attendance.to) is None:
             return Seat()
         return self._seats.take(time.monotonic(), self.meeting_now(), attendance)
 

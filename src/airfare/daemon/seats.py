@@ -24,6 +24,9 @@ class Seats:
         self._lapse_at[name, meeting][attendance.to] = now + SEAT_S
         return Seat(name, meeting.kbps)
 
+    def has(self, address: str) -> bool:
+        return any(address in seats for seats in self._lapse_at.values())
+
     def addresses(self, meetings: Mapping[str, Meeting]) -> dict[str, list[str]]:
         """Of the households that are seated at these meetings, by booking."""
         return {name: list(seats) for (name, meeting), seats in self._lapse_at.items() if meetings.get(name) == meeting}

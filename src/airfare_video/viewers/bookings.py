@@ -100,20 +100,25 @@ class Bookings:
             log.info("%s is ready.", relay)
             self._may_list_more.set()
 
-    async def take_seat(self, place: Place, attendance: Attendance) -> bool | None:
-        """Returns None if the relay gives no answer. A household that an operator has capped or stopped gets none."""
+    def may_be_seated(self, place: Place, booking: Booking | None) -> bool:
+        """A seat has no limit, so it is not for a household that an operator has capped or stopped, or may have."""
+        recipient = Recipient.at(place.address, place.to)
+        return not (
+            time.monotonic() < self._interventions.stopped_at(recipient) + TURNED_AWAY_S
+            or self._interventions[recipient].limit.kbps
+            or (booking and booking.is_in_doubt)
+            or self._unread.may_hide_a_cap(recipient, booking.stream.name if booking else "")
+        )
+
+    async def take_seat(self, place: Place, booking: Booking | None, attendance: Attendance) -> bool | None:
+        """Returns None if the relay gives no answer."""
         if self._startup:
             await self._startup.listed()
-        recipient = Recipient.at(place.address, place.to)
         with suppress(ClientError, TimeoutError):
             async with asyncio.timeout(CHECK_RELAY_S):
-                for booking in [each for each in self._running.values() if each.recipient == recipient]:
-                    if booking.was_admitted:
-                        self._interventions.note(await self._client.session(booking.name))
-                is_stopped = time.monotonic() < self._interventions.stopped_at(recipient) + TURNED_AWAY_S
-                if is_stopped or self._interventions[recipient].limit.kbps:
-                    return False
-                return (await self._client.take_seat(attendance)).booking is not None
+                if booking and booking.was_admitted:
+                    self._interventions.note(await self._client.session(booking.name))
+                return self.may_be_seated(place, booking) and bool((await self._client.take_seat(attendance)).booking)
         return None
 
     async def watch_relay(self) -> None:
