@@ -37,6 +37,7 @@ from . import (
     order,
     overlaps,
     packets,
+    peak,
     programs,
     races,
     reroutes,
@@ -68,7 +69,7 @@ MODULES += (
     full_size,
 )
 USUAL = [run.name for module in MODULES for run in module.RUNS]
-RUNS = {run.name: run for module in (*MODULES, old_packages) for run in module.RUNS}
+RUNS = {run.name: run for module in (*MODULES, old_packages, peak) for run in module.RUNS}
 PORTS_A_RUN = 64
 
 Outcome = tuple[str, Counter[str]]

@@ -1,4 +1,4 @@
-"""Backups that are restored file by file, spare boxes under a home's name, and upgrades of stores from 1.x."""
+"""Backups that are restored file by file, spare boxes under a home's name, and upgrades of older stores."""
 
 import asyncio
 import random
@@ -166,5 +166,5 @@ RUNS += [
         _upgrade_at_an_ok,
         launch=partial(releases, partial(an_earlier_and_this, version)),
     )
-    for version in ("1.0.0", "1.1.0")
+    for version in ("1.0.0", "1.1.0", "3.0.0")
 ]

@@ -16,7 +16,8 @@ LADDER = [(500, 55.0), (1000, 70.0), (2000, 82.0), (3000, 87.0), (4000, 91.0), (
 
 def _draw(size: int, rng: random.Random) -> Valley:
     valley = draw_valley(rng, size)
-    assert valley.routes and valley.groups  # These take seconds, which the clients must not spend.
+    assert all(valley.routes[relay] for relay in valley.relays)
+    assert valley.groups  # These take seconds, which the clients must not spend.
     return valley
 
 

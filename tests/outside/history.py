@@ -153,6 +153,7 @@ class History:
         self.stories = {name: Story(stream) for name, stream in record.streams.items()}
         self.phantoms: list[tuple[str, Sighting]] = []
         """Grants for streams that no client has asked for."""
+        self._groups: dict[tuple[int, ...], list[frozenset[Pair]]] = {}
         for exchange in record.exchanges:
             if exchange.stream:
                 self.stories[exchange.stream].requests.append(exchange)
@@ -251,6 +252,11 @@ class History:
     def lasting_groups(self, since: float, until: float) -> list[frozenset[Pair]]:
         """The groups of the conflicts that lasted. Hearing ends at a partition, and over a link that is down."""
         faults = [fault for fault in self.faults(since, until) if fault.harm not in ("crash", "pause", "loss")]
+        if (key := tuple(map(id, faults))) not in self._groups:
+            self._groups[key] = self._groups_despite(faults)
+        return self._groups[key]
+
+    def _groups_despite(self, faults: list[Fault]) -> list[frozenset[Pair]]:
         unheard = [set(fault.relays) for fault in faults if fault.harm == "unheard"]
         splits = [fault for fault in faults if fault.harm != "fade"]
         heard = {(link.ends, link.channel) for link in self.valley.links if not cuts(faults, link.ends)}
@@ -264,7 +270,8 @@ class History:
         return next((path[: n + 1] for n, hop in enumerate(hops(path)) if cuts(faults, hop)), path)
 
     def groups_on(self, path: Sequence[str]) -> list[frozenset[Pair]]:
-        return [group for group in self.valley.groups if group.intersection(hops(path))]
+        links = set(hops(path))
+        return [group for group in self.valley.groups if not links.isdisjoint(group)]
 
 
 def breaks(fault: Fault, relays: set[str]) -> bool:

@@ -76,7 +76,8 @@ class Routers(Rooftops):
             self._stack.callback(server.close)
         for link in self._valley.links:
             self._wire(link)
-        for relay, routes in self._valley.routes.items():
+        for relay in self._valley.graph:
+            routes = self._valley.routes[relay]
             for to, (_, hop, *_) in ((to, route) for to, route in routes.items() if to != relay):
                 way = f"via {self._router_address(hop)} dev to-{hop} onlink"
                 self.routers[relay].run(f"ip route add {self._prefix(to)} {way}")

@@ -21,7 +21,7 @@ from .rooftops import Rooftops
 from .stage import Run, Stage
 from .valley import Valley, draw_valley
 
-COMMITS = {"1.0.0": "a5013a5", "1.1.0": "938e6bbb"}
+COMMITS = {"1.0.0": "a5013a5", "1.1.0": "938e6bbb", "3.0.0": "017e4e53"}
 
 
 class Releases(Rooftops):

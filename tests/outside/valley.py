@@ -75,7 +75,7 @@ class Valley(Struct, dict=True):
 
     @cached_property
     def routes(self) -> dict[str, dict[str, list[str]]]:
-        return {home: _routes_from(self.graph, home) for home in self.graph}
+        return _Routes(self.graph)
 
     @cached_property
     def link_at(self) -> dict[Pair, Link]:
@@ -146,6 +146,16 @@ class Valley(Struct, dict=True):
     def _spans(self, a: str, b: str) -> dict:
         edges = [t for *pair, since, until in self.unheard if pair == [a, b] for t in (since, until)]
         return {"spans": list(zip([0, *edges[1::2]], [*edges[::2], LONGEST_RUN_S], strict=True))} if edges else {}
+
+
+class _Routes(dict):
+    """Each relay's routes are worked out when they are first needed."""
+
+    def __init__(self, graph: networkx.Graph) -> None:
+        self._graph = graph
+
+    def __missing__(self, home: str) -> dict[str, list[str]]:
+        return self.setdefault(home, _routes_from(self._graph, home))
 
 
 def _routes_from(graph: networkx.Graph, home: str) -> dict[str, list[str]]:

@@ -70,6 +70,7 @@ systemd-run --quiet --unit sender --property Restart=always --property RestartSe
     curl -sN $API/v1/streams/film/grants
 stream_is_shaped
 says "no route" airfare stream start typo --to 10.3.0.1
+fails says "the kernel refuses" journalctl -u airfare # An old kernel is stricter with a program that is not root's.
 
 step "doctor"
 airfare doctor
