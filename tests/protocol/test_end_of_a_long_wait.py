@@ -2,8 +2,6 @@
 
 from functools import cache
 
-import pytest
-
 from airfare.model.stream import Result
 from airfare_lab.audit import Audit, check
 from airfare_lab.scenario import Crash, Restart
@@ -35,6 +33,5 @@ def test_others_keep_their_layers_until_the_wait_ends_and_then_give_up_only_what
     assert changes[-1].kbps == 1000 and changes[-1].t < answer.t + 30
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/slow-relays-and-second-boxes.md")
-def test_utility_does_not_dip_before_the_waiting_start_is_answered():
+def test_utility_does_not_dip_until_room_is_made_for_the_waiting_start():
     assert not Audit(*after_a_power_cut()).judge(all_promises=True)["optimum"]

@@ -23,6 +23,7 @@ from airfare_lab.audit.streams import History
 MEMORY_S = 6.0  # how far back "at the worst" looks
 ROOMY = 0.90  # a start that would load its groups to this or less must be admitted
 PROMISED_HOP_MS, SLOWEST_ROUTE_MS = 180, 1440  # a slower route is promised nothing but a refusal
+READING_S = 0.1  # a home learns that a route has been withdrawn at its next reading, within this time
 SEAT_S = 10.0  # a stream's airtime is kept from new starts for this long after it was last active
 SEAT_KNOWN_S = 3.0  # a seat is kept on the links that were up from this long before then, even if a relay was not
 
@@ -85,9 +86,8 @@ class Admissions:
             links = set().union(*(group.links for group in groups)) & kbps.keys()
             airtime = {link: self._loads.airtime(link, kbps[link]) for link in links}
             load = greatest(group.load(airtime) for group in groups)
-            least = min(
-                [least, *(load.between(begin, end - INSTANT_S).min() for begin, end in (routed & asking).spans())]
-            )
+            tried = routed.highest(READING_S) & asking
+            least = min([least, *(load.between(begin, end - INSTANT_S).min() for begin, end in tried.spans())])
         return least
 
     @cached_property

@@ -5,7 +5,7 @@ from math import inf
 
 from airfare_lab.audit.bases import BaseLoads
 from airfare_lab.audit.run import Breach, Run
-from airfare_lab.audit.signal import INSTANT_S, NEVER, Signal, greatest
+from airfare_lab.audit.signal import ALWAYS, INSTANT_S, NEVER, Signal, greatest
 from airfare_lab.audit.streams import Exchange, History
 from airfare_lab.audit.unseen import lacks_room_beside_the_unseen
 from airfare_lab.record import Listing
@@ -17,7 +17,7 @@ BEHIND_A_LOST_START_S = 20.0
 LOST_SEAT_S = 15.0
 """How long the relays beyond the break may then keep a seat for the other start."""
 UNREMEMBERED_S = 615.0
-"""The time allowed for a relay that has lost its disk, and that no neighbour remembers."""
+"""The time allowed, beside a live neighbour, for a relay that has lost its disk, and that no neighbour remembers."""
 MEETING_S = 3.0
 """A neighbour remembers a relay once their link has worked for this long."""
 
@@ -90,9 +90,20 @@ def _is_remembered(run: Run, home: str, t: float) -> bool:
 
 def _wait_from(run: Run, home: str, lost_at: float) -> Signal:
     """The wait begins again if the relay is restarted or paused, and it ends when the relay lists its streams."""
-    until = lost_at + UNREMEMBERED_S - ANSWER_S
+    until = _has_had_company_at(run, home, lost_at)
     for t, fault in run.air.faults:
         if isinstance(fault, Restart | Resume) and fault.relay == home and lost_at < t < until:
-            until = t + UNREMEMBERED_S - ANSWER_S
+            until = _has_had_company_at(run, home, t)
     listings = (line.t for line in run.each(Listing) if line.relay == home and line.t > lost_at)
     return Signal.during(lost_at, min([until, *listings]))
+
+
+def _has_had_company_at(run: Run, home: str, since: float) -> float:
+    """Returns when the wait is over. Only the time with a live neighbour counts, if the relay has any links."""
+    links = [run.air.working[link] for link in run.air.neighbours[home].values()]
+    left_s = UNREMEMBERED_S - ANSWER_S
+    for begin, end in (greatest(links or [ALWAYS]) & Signal.during(since)).spans():
+        if begin + left_s <= end:
+            return begin + left_s
+        left_s -= end - begin
+    return inf

@@ -5,7 +5,8 @@ from 6 s before it was last active. It is also broken if there was no cause in t
 or a new link or conflict in its groups, a new route for it or for a stream above it, the return of such a stream, or
 the lapse of its seat. A stream above it that is shut out, because it does not fit even at the best, is no excuse.
 A stream ranks last until news of its admission, or of its move, can have reached its stewards. So for a round trip and
-a second after it begins to send on a path, every other stream counts as above it.
+a second after it begins to send on a path, every other stream counts as above it. So it does if its very first grant
+says `preempted`.
 
 `resume` is broken if a stream has been preempted for 10 s on a whole and unchanged route, although at the worst in that
 time its base layer and those of the active streams that outrank it load its groups to 0.945 or less.
@@ -72,7 +73,7 @@ class Preemptions:
         """Whether its steward may not yet have known that it was admitted to its present path."""
         rates = [rate for rate in stream.rates if rate.state is State.ACTIVE and rate.t <= t]
         if not rates:
-            return False
+            return t == stream.admitted  # Its first grant is a ruling that was made while it was still a start.
         path, control = rates[-1].path, self._run.air.scenario.control
         began_at = min(rate.t for rate in takewhile(lambda rate: rate.path == path, reversed(rates)))
         hop_s = (control.hop_delay_ms + control.jitter_ms) / 1000

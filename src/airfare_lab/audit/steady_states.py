@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import pairwise
+from math import inf
 
 import numpy as np
 
@@ -15,6 +16,8 @@ from airfare_lab.record import Listing, Reply, Request
 STEADY_STATE_S = 30.0  # the optimum is due after this long
 WOBBLE = 1.02  # in steady state, the most that a link's highest capacity may be over its lowest
 LATE_MOVE_S = 20.0  # a stream that is preempted or comes back later than this begins a new steady state
+LONG_WAIT_S = 600.0  # a start can wait this long for a dead replica, and asks for airtime only after that
+MAKING_ROOM_S = 3.0  # so others may slow down for it this long before its answer
 
 
 @dataclass(frozen=True, eq=False)
@@ -31,7 +34,7 @@ def find_steady_states(run: Run) -> list[SteadyState]:
     has a higher optimum. So the search runs once with wobble allowed, and once without.
     """
     requests = [line.t for line in run.lines if isinstance(line, Request | Reply)]
-    events = np.union1d(run.upsets, [0, *requests, run.duration_s]).clip(0, run.duration_s)
+    events = np.union1d(run.upsets, [0, *requests, *_ends_of_long_waits(run), run.duration_s]).clip(0, run.duration_s)
     quiet = [(begin, end) for begin, end in pairwise(events.tolist()) if end - begin > STEADY_STATE_S]
     steady_states = (
         steady_state for span in quiet for wobble in (WOBBLE, 1.0) for steady_state in _split(run, *span, wobble)
@@ -43,6 +46,12 @@ def find_steady_states(run: Run) -> list[SteadyState]:
             if steady_state.end - steady_state.begin > STEADY_STATE_S
         }.values()
     )
+
+
+def _ends_of_long_waits(run: Run) -> Iterator[float]:
+    for opening in (stream.opening for stream in run.streams.values()):
+        if opening.sent + LONG_WAIT_S <= opening.answered < inf:
+            yield opening.answered - MAKING_ROOM_S
 
 
 def _split(run: Run, begin: float, end: float, wobble: float) -> Iterator[SteadyState]:

@@ -22,8 +22,11 @@ def may_wait(run: Run, hazards: Hazards, stream: History, begin: float, end: flo
     """Whether docs/ledger.md lets a stream's request wait until its home's dead neighbours are back.
 
     A start whose name may be in use waits for every panel, and for the neighbours that a restarted home misses.
+    Any start waits while the only live neighbours are new ones.
     """
     home, opening = stream.start.home, stream.opening
+    if opening.answered > end and Quorums(run.air, home, hazards.backups).has_only_strangers(begin, end):
+        return True
     if opening.answered > end and not hazards.habits.new_names:
         panels = Quorums(run.air, home, hazards.backups)
         has_run_long = run.air.running[home].always(end - UNREMEMBERED_S, end) and opening.sent < end - UNREMEMBERED_S

@@ -105,6 +105,13 @@ class Quorums:
             for boot in boots
         )
 
+    def has_only_strangers(self, begin: float, end: float) -> bool:
+        """Whether all the live neighbours are new ones, whose arrival none of the others lived to save."""
+        live = {name for name, link in self._links.items() if link.ever(begin, end)}
+        dead = [name for name, link in self._links.items() if name not in live and link.ever(-WARM_UP_S, end)]
+        deaths = [self._died_at(name, end) for name in dead]
+        return bool(deaths) and not any(self._links[name].ever(-WARM_UP_S, max(deaths)) for name in live)
+
     def _has_missed_one(self, enrolled_since: float, boot: float, end: float) -> bool:
         roster = (link for link in self._links.values() if link.ever(enrolled_since, boot))
         return not all(link.lowest(JOINING_S).ever(min(boot + JOINING_S, end), end) for link in roster)
@@ -168,8 +175,10 @@ class Quorums:
 
     def _may_be_replaced(self, dead: str, live: frozenset[str], t: float) -> bool:
         """Whether a live neighbour first appeared after a dead one's death, or too shortly before it."""
-        died_at = max((min(until, t) for since, until in self._links[dead].spans() if since < t), default=t)
-        return not all(self._links[name].ever(-WARM_UP_S, died_at - ROUND_TRIP_S) for name in live)
+        return not all(self._links[name].ever(-WARM_UP_S, self._died_at(dead, t) - ROUND_TRIP_S) for name in live)
+
+    def _died_at(self, dead: str, t: float) -> float:
+        return max((min(until, t) for since, until in self._links[dead].spans() if since < t), default=t)
 
 
 def _united(parts: Iterable[tuple[Standing, Lineups]]) -> Panels:

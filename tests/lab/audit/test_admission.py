@@ -181,7 +181,6 @@ def test_a_stream_keeps_its_seat_although_it_is_given_a_detour_with_no_room(stor
     assert story.broken() == {"squeezed"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/slow-relays-and-second-boxes.md")
 def test_a_start_is_not_called_squeezed_in_because_its_route_went_between_two_readings():
     """The route is withdrawn from 4.647 to 4.704 s, and the home learns of that at 4.7 s. The links are idle."""
     events = Pause(3.647, "a"), Resume(3.704, "a"), start(4.65, "ac")

@@ -26,8 +26,10 @@ def test_a_start_may_be_late_behind_one_that_lost_its_path(story, other_path, pa
 @pytest.mark.parametrize(
     ("linked_at", "disk", "answered_at", "late"),
     [
-        pytest.param(20, "empty", 624.9, False, id="within 615 s"),
-        pytest.param(20, "empty", 625.1, True, id="after 615 s"),
+        pytest.param(20, "empty", 634.9, False, id="within 615 s of its first neighbour"),
+        pytest.param(20, "empty", 635.1, True, id="later"),
+        pytest.param(9.5, "empty", 624.9, False, id="within 615 s of its restart, beside a stranger"),
+        pytest.param(9.5, "empty", 625.1, True, id="later, beside a stranger"),
         pytest.param(2, "empty", 40.1, True, id="a neighbour has met it"),
         pytest.param(20, "kept", 40.1, True, id="it kept its disk"),
     ],

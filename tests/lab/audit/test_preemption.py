@@ -1,6 +1,7 @@
 import pytest
 
 from airfare.model.stream import State
+from airfare_lab.record import Rate
 from airfare_lab.scenario import Control, Hearing, Pause, Resume
 
 
@@ -33,6 +34,22 @@ def test_a_stream_ranks_last_for_its_first_round_trip_but_is_preempted_only_for_
     story.start(started_at, "grand", "ab", priority=5)
     story.tell(11, "grand", State.PREEMPTED)
     assert story.broken() - {"resume"} == broken
+
+
+@pytest.mark.parametrize(
+    ("first", "mbps", "broken"),
+    [(State.PREEMPTED, 0.9, False), (State.PREEMPTED, 1.1, True), (State.STALLED, 0.9, True)],
+)
+def test_a_stream_ranks_last_in_its_very_first_grant(story, first, mbps, broken):
+    story.link("ab", (10, mbps))
+    story.start(1, "humble", "ab")
+    story.start(9.7, "grand", "ab", priority=5)
+    story.tell(10.2, "grand", first)
+    story.lines = [
+        line for line in story.lines if not (isinstance(line, Rate) and line.stream == "grand" and line.kbps)
+    ]
+    story.tell(13, "grand", State.PREEMPTED)
+    assert ("preemption" in story.broken()) == broken
 
 
 def test_no_start_may_evict(story):

@@ -46,6 +46,17 @@ def test_a_steady_state_must_end_near_the_optimum(story, kbps, broken):
     assert figures.settle_95_s == (None if broken else 2.5)
 
 
+@pytest.mark.parametrize(("wait", "early_s", "broken"), [(601, 2.9, False), (601, 3.1, True), (590, 1, True)])
+def test_room_may_be_made_for_a_start_just_before_its_answer_if_it_has_waited_for_ten_minutes(
+    story, wait, early_s, broken
+):
+    story.duration_s = 620
+    story.start(1, "s", "ab", 4000)
+    story.start(2, "late", "ab", wait=wait)
+    story.rate(2 + wait - early_s, "s", 500)
+    assert ("optimum" in story.broken()) == broken
+
+
 def test_not_even_one_layer_is_forgiven(story):
     story.duration_s = 40
     story.start(1, "s", "ab", 2000)

@@ -8,7 +8,7 @@ from airfare_lab.chaos.dead import may_wait
 from airfare_lab.scenario import Cap, Crash, Restart, Start
 from airfare_lab.simulator.hazards import DiskState, DiskTrouble, Habits, Hazards
 from tests.protocol.ledger.stars import crash, play, star
-from tests.protocol.meshes import start
+from tests.protocol.meshes import link, mesh, start
 
 CASES = {
     "one of three is dead at a restart": ("xyd", (*crash(20, "hx"), Restart(21, "h")), False),
@@ -84,6 +84,13 @@ def test_a_plain_start_may_not_wait_for_a_neighbour_that_has_left_the_roster():
 def test_a_home_with_five_neighbours_may_not_wait_for_two_that_are_dead():
     run = unanswered(star("xyzvd", start(19.9, "hd"), *crash(20, "xy"), duration_s=90))
     assert not may_wait(run, Hazards(), run.streams["s"], 60, 90)
+
+
+@pytest.mark.parametrize(("linked_at", "is_needed"), [(15, False), (25, True)])
+def test_a_start_may_wait_if_the_only_live_neighbour_came_after_the_others_had_died(linked_at, is_needed):
+    links = link("hx"), link("hy"), link("hd", ((0, 0), (linked_at, 40)))
+    run = unanswered(mesh(links, *crash(20, "xy"), start(30, "hd"), duration_s=90))
+    assert may_wait(run, Hazards(habits=Habits(new_names=True)), run.streams["s"], 60, 90) is is_needed
 
 
 def test_a_cap_may_not_wait_for_replicas_that_died_before_its_start_was_confirmed():
