@@ -50,12 +50,44 @@ def test_a_start_is_answered_although_it_needs_the_seats_of_streams_from_beyond_
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/slow-relays-and-second-boxes.md")
-def test_a_home_that_loses_its_disk_with_no_neighbour_in_reach_lists_its_streams_ten_minutes_later():
-    broken = play(94000112).broken
-    if broken.keys() - {"driver"}:
-        pytest.fail(f"more than the known bug: {broken}")
-    assert not broken
+def test_a_home_that_loses_its_disk_with_no_neighbour_in_reach_lists_its_streams_ten_minutes_after_it_has_one():
+    assert not play(94000112).broken
+
+
+@pytest.mark.slow
+def test_a_start_at_a_home_whose_one_live_neighbour_is_new_to_it_waits_only_until_the_others_are_back():
+    outcome = play(77501055)
+    assert outcome.waiting and not outcome.broken
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", [83807103, 83729020, 50083009087, 50083025077, 100083027069])
+def test_no_stream_that_fits_is_preempted(seed):
+    """In the first four, a steward preempts a start just as its home admits it. The last had a stale reading."""
+    assert not play(seed).broken
+
+
+@pytest.mark.slow
+def test_other_streams_make_room_only_just_before_a_start_that_has_waited_for_ten_minutes():
+    assert not play(50083017102).broken
+
+
+@pytest.mark.slow
+def test_a_start_gets_the_airtime_of_a_dead_relay_whose_receiver_is_far_from_the_steward():
+    """That receiver always owes an answer to a roll call, because the start waits."""
+    assert not play(100083027117).broken
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", [100083506155, 100083530048, 100083011000])
+def test_streams_get_their_base_layers_although_guards_stand_in_again_and_again(seed):
+    assert not play(seed).broken
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/what-chaos-found.md")
+def test_a_cap_is_answered_if_the_replicas_died_while_its_start_was_being_saved():
+    assert "recovery" not in play(83831095).broken
 
 
 @pytest.mark.slow
@@ -77,7 +109,8 @@ def test_a_stream_resumes_within_10_s_while_one_of_its_relays_keeps_going_in_and
         pytest.param(100081011024, "recovery", id="a backlog of starts at starved stewards is answered"),
         pytest.param(100079003000, "stall", id="a stream resumes while stewards succeed each other"),
         pytest.param(79510048, "answer", id="a start is answered beside a rival that has gone out of reach"),
-        pytest.param(77501055, "recovery", id="a start is answered by a home whose one live neighbour is new to it"),
+        pytest.param(100083506022, "recovery", id="a backlog of starts is answered while hubs restart and take over"),
+        pytest.param(100083011151, "answer", id="a start is answered while many pairs go in and out of earshot"),
     ],
 )
 def test_a_promise_of_time_is_kept_whichever_datagrams_are_lost(seed, promise):

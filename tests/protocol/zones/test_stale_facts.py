@@ -4,7 +4,7 @@ import pytest
 
 from airfare.model.stream import State
 from airfare_lab.chaos import stage
-from airfare_lab.scenario import Crash, Restart, Stop
+from airfare_lab.scenario import Control, Crash, Restart, Stop
 from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import kept_promises, link, mesh, rates, start
 from verify.stale_books import stale_facts
@@ -40,6 +40,16 @@ def test_a_stream_that_is_stopped_as_its_last_relay_dies_gives_its_airtime_back(
     simulation = Simulation(mesh(links, *events))
     assert not stale_facts(simulation)
     assert simulation.grant("new").state is State.ACTIVE
+
+
+@pytest.mark.parametrize("back_at", [17, 19, 21])
+def test_the_last_reading_of_a_guard_that_was_cut_off_in_a_fade_preempts_nobody_later(back_at):
+    """The steward e last heard of the link ab in its fade, and still has its seats when the link cd is back."""
+    fading, broken = link("ab", ((0, 40), (8, 0.3), (12, 40))), link("cd", ((0, 40), (10, 0), (back_at, 40)))
+    links = [fading, "bc", broken, "de", "ef", link("ek", channel=6), link("al", channel=7)]
+    starts = start(1, "ca", "near", priority=1), start(1, "af", "far")
+    _, lines = kept_promises(mesh(links, *starts, control=Control(40, 10), duration_s=30))
+    assert {rate.state for rate in rates(lines, "near") if rate.t > 12.5} <= {State.ACTIVE}
 
 
 @pytest.mark.slow

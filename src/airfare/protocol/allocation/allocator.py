@@ -126,6 +126,12 @@ class Allocator:
         """A clearance may have risen."""
         self._plan_after(0)
 
+    @property
+    def has_waiting_streams(self) -> bool:
+        """Whether a start is undecided, or an admitted stream that nothing shuts out has yet to resume."""
+        resuming = (path for path in self._zone.paths.values() if path.asks and not path.facts.sending)
+        return bool(self._starts) or any(not (path.obstacle or path.facts.obstacle_elsewhere) for path in resuming)
+
     def is_settled(self, link: LinkFacts) -> bool:
         """Whether each of a link's groups fits at the present capacities, once the rulings so far are obeyed."""
         own = self._zone.links.get(link)

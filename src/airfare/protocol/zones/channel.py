@@ -45,6 +45,8 @@ class Host(Protocol):
 
     def leave_office(self, zone: Zone) -> None: ...
 
+    def has_waiting_streams(self, office: Zone) -> bool: ...
+
     def connect(self, zone: Zone) -> Mailbox: ...
 
     def disconnect(self, zone: Zone) -> None: ...
@@ -254,6 +256,9 @@ class Channel:
             self._alarm.by(self._stands_in_until)
             self._office = self._office or self._host.take_office(self.number, self._stand_ins_seniority())
             return self._office
+        if self._must_stay_in_office():
+            self._alarm.within(c.STAY_CHECK_S)
+            return self._office
         others = [zone for zone in self._zones.values() if self._is_trusted(zone) and not zone.is_ours]
         best = max((zone for zone in others if zone.reach_left >= 0), key=lambda zone: zone.seniority, default=None)
         office = self._office
@@ -274,6 +279,15 @@ class Channel:
             else:
                 self._alarm.by(due)
         return self._office or best
+
+    def _must_stay_in_office(self) -> bool:
+        """Whether we have stood in, and streams wait for their base layers nearby.
+
+        The end of a zone begins a new era for all its members, and a distant steward takes seconds to call the roll
+        again. If stand-ins came and went more often than that, those streams would wait for as long as the air fades.
+        """
+        office, may_stay = self._office, self._clock.now < self._stands_in_until + c.LONGEST_STAY_S
+        return may_stay and office is not None and office.route is not None and self._host.has_waiting_streams(office)
 
     def _stand_ins_seniority(self) -> Seniority:
         """A stand-in outranks no steward, since that one would lose its office, and its books with it."""

@@ -150,6 +150,11 @@ class Links:
         for link in self._at.get(member.tag, ()):
             self._refresh(link)
 
+    def on_departure(self, member: Member) -> None:
+        """Its claims keep its links in the table for their seats, but its last readings must preempt nobody."""
+        for link in self._at.get(member.tag, ()):
+            self._refresh(link)
+
     def forget(self, member: Member) -> None:
         for slot in list(self._receivers[member]):
             self.on_reading(member, slot, None)

@@ -50,6 +50,10 @@ class Member:
     def delay_s(self) -> float:
         return self.card.delay_ms / 1000
 
+    def is_in_touch_since(self, time: float) -> bool:
+        """Whether it is present, and has answered either every call or one from after that time."""
+        return self.is_present and (not self.owes_an_answer or self.vouched_at > time)
+
 
 class Roll:
     def __init__(self, peers: Peers, on_change: Callable[[], None], on_silence: Callable[[Member], None]) -> None:
