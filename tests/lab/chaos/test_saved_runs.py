@@ -85,7 +85,7 @@ def test_streams_get_their_base_layers_although_guards_stand_in_again_and_again(
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/what-chaos-found.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/nineteen-wrong-runs.md")
 def test_a_cap_is_answered_if_the_replicas_died_while_its_start_was_being_saved():
     assert "recovery" not in play(83831095).broken
 

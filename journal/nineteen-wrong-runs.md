@@ -1,0 +1,65 @@
+# What 19 wrong runs of chaos were
+
+At `2645efb2`, 19 of 5,024 fresh seeds were wrong, and [none had been traced](where-the-time-goes.md#chaos). This page traces the 15 that are not about starved stewards' cuts, and three older ones. Most are saved in `tests/lab/chaos/trials`.
+
+| cause | seeds | outcome |
+| --- | --- | --- |
+| A steward kept the last reading of a guard that it had given up | 100083027069 | fixed |
+| A dead relay was never given up | 100083027117 | fixed |
+| Stand-ins came and went faster than a roll call | 100083506155, 100083530048, 100083011000 | fixed |
+| The same, while hubs also restarted and took over, or hearing flapped | 100083506022, 100083011151, 100083514077, 100083019024 | open |
+| A start's replicas died while it was being saved, and its cap then waited | 83831095 | open |
+| A start was preempted just as its home admitted it | 83807103, 83729020, 50083009087, 50083025077 | the judge was wrong |
+| A dip at the end of a wait of ten minutes | 50083017102 | the judge was wrong |
+| Ten minutes after a lost disk, a new neighbour, and a withdrawn route | 94000112, 77501055, 100077100360 | the judge was wrong |
+
+We traced them by printing each steward's view of one stream after every plan, and each rival that kept its clearance down. That must not call `Roll.clearance`, which calls the roll and so changes the run.
+
+## A stale reading
+
+A link was cut while a link beyond it was in a fade. The steward on the near side gave up the relays beyond the cut, and kept their claims for their seats. Thirteen seconds after the fade had begun, the cut healed and a stream's lead arrived before its guards' new readings. The steward counted 357 kbps for a link of 46 Mbps, and preempted the stream.
+`Links._refresh` already took such a link for down, but nothing called it when the guard was given up. Now something does. Eight relays show it (`test_stale_facts.py`).
+
+## A dead relay that kept its airtime for 107 s
+
+A steward does not give up a silent guard while that guard's receiver owes an answer, since both may be cut off together. It looks every 0.5 s. But a waiting start renews the roll call as soon as each answer is in, so a receiver with a round trip of 1.02 s owed one at every look. The start thus kept alive the claim that it was waiting for.
+An answer to a call from after the guard fell silent is now enough.
+
+Our first guess was that the dead relay's beacons were still reported. We built a rule that freed a silent relay's flow once the hop before it had closed that flow. It mended the run, but no small scenario needed it, and a paused relay sends no beacons. We removed it.
+
+## Stand-ins that come and go
+
+A guard stands in for 1.62 s. Its zone's end begins a new era for all its members. A steward that is 0.8 s away then needs 3.2 s to get the new claims, call the roll and send a permit. Beside a link that fades deeply every 3 s, no start was ever cleared.
+A stand-in now stays in office while a start or a resuming stream waits in its zone, for up to 20 s.
+
+These are 108 fresh seeds that are aimed at stewards, and in which some start had waited for 7 to 30 s. Most of their long waits are rightful, beside dead relays. The second and third rows also have the fix of the stale reading.
+
+| code | mean wait, up to 30 s | of 2,217 starts, over 10 s | over 15 s | late runs |
+| --- | --- | --- | --- | --- |
+| before | 6.19 s | 365 | 140 | 3 |
+| a start's old claims do not count beside its new ones in the queue | 6.22 s | 367 | 142 | 3 |
+| that, and stand-ins stay | 6.08 s | 349 | 133 | 2 |
+
+The queue does count a start twice after its relay has rejoined a zone. Mending that gained nothing, so we left it.
+
+Staying has a cost: one start has needed the permits of eight zones at once. And it does nothing for the first stand-in at each place, or for a hub that takes over. Two designs would remove the cause, and both change the rule of mutual exclusion, so they need the model checks first. We built neither.
+
+- A stand-in could only cut, and own no links. Its members would be visitors, which leave without a new era.
+- A relay that gets a new owner for its links, but leaves no zone, seems to need no new era.
+
+## A cap that waits after its start was confirmed
+
+Two of a home's three replicas died in the instant when they had the start. The home founded a new panel, which committed the start, and said `ok` 6 s later. But the row still belongs to the old panel, so its cap waited for the dead. The judge takes an `ok` for proof that a stream's panel works.
+The wait is safe. A design could probably give the start a new row, so the judge is unchanged.
+
+## Where the judge asked for more than is promised
+
+| the judge demanded | the documents say | it now allows |
+| --- | --- | --- |
+| A stream whose first grant is `preempted` has its full rank. | A stream ranks last until its steward has heard of its admission. The judge allowed that only once the stream had been `active`. | That first grant, and only if the stream does not fit beside all the others. |
+| No dip before a start that has waited for ten minutes. | Every design makes room before the first packet, as [a review found](which-wrong-answers-no-design-avoids.md#findings-that-hold). | The last 3 s before the answer to a start that has waited for 600 s. |
+| A listing within 615 s of a restart on a lost disk. | Ten minutes with a live neighbour. | 615 s with a live neighbour. |
+| An answer from any home that has a live neighbour. | A new neighbour saves starts only once another has saved its arrival. | A wait, if no live neighbour's link ever worked before the last of the others died. |
+| A route for every admitted start. | A home reads its routes every 0.1 s. | The load is judged on a route that was withdrawn within that time. |
+
+For the first, the home could hold back its `ok` until the steward has ruled again. That would only hide the same second without video from the judge, so we did not build it.
