@@ -40,6 +40,8 @@ These are 108 fresh seeds that are aimed at stewards, and in which some start ha
 | a start's old claims do not count beside its new ones in the queue | 6.22 s | 367 | 142 | 3 |
 | that, and stand-ins stay | 6.08 s | 349 | 133 | 2 |
 
+An older run, 100079003000, left a stream stalled too long with at least one seed of losses in three. It now does with one in 20, by 0.85 s.
+
 The queue does count a start twice after its relay has rejoined a zone. Mending that gained nothing, so we left it.
 
 Staying has a cost: one start has needed the permits of eight zones at once. And it does nothing for the first stand-in at each place, or for a hub that takes over. Two designs would remove the cause, and both change the rule of mutual exclusion, so they need the model checks first. We built neither.
@@ -51,6 +53,11 @@ Staying has a cost: one start has needed the permits of eight zones at once. And
 
 Two of a home's three replicas died in the instant when they had the start. The home founded a new panel, which committed the start, and said `ok` 6 s later. But the row still belongs to the old panel, so its cap waited for the dead. The judge takes an `ok` for proof that a stream's panel works.
 The wait is safe. A design could probably give the start a new row, so the judge is unchanged.
+
+## A preemption on real relays that we could not reproduce
+
+In one run of `make outside SEED=501 ARGS=shifting-hearing`, two streams were preempted from 62.5 s until their fade ended, although they fitted. Their cause gave a load of 1.080. That is the load of the streams that should have run, and 0.13 more, which matches a stream that had stopped 1.7 s before and one small start.
+The two that gave way were the lowest ranks that would free that much, so we suspect that a steward took the stopped stream for a straggler. Thirteen simulations of the same mesh, requests and fades chose no substitute, and preempted nothing needlessly. It stays Wrong.
 
 ## Where the judge asked for more than is promised
 

@@ -79,7 +79,7 @@ def test_a_start_gets_the_airtime_of_a_dead_relay_whose_receiver_is_far_from_the
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seed", [100083506155, 100083530048, 100083011000])
+@pytest.mark.parametrize("seed", [100079003000, 100083506155, 100083530048, 100083011000])
 def test_streams_get_their_base_layers_although_guards_stand_in_again_and_again(seed):
     assert not play(seed).broken
 
@@ -107,7 +107,6 @@ def test_a_stream_resumes_within_10_s_while_one_of_its_relays_keeps_going_in_and
     [
         pytest.param(100081003139, "stale", id="a pause beyond starved relays stalls its streams within 3 s"),
         pytest.param(100081011024, "recovery", id="a backlog of starts at starved stewards is answered"),
-        pytest.param(100079003000, "stall", id="a stream resumes while stewards succeed each other"),
         pytest.param(79510048, "answer", id="a start is answered beside a rival that has gone out of reach"),
         pytest.param(100083506022, "recovery", id="a backlog of starts is answered while hubs restart and take over"),
         pytest.param(100083011151, "answer", id="a start is answered while many pairs go in and out of earshot"),
