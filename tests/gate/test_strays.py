@@ -106,7 +106,6 @@ def test_a_stray_that_has_left_its_sector_is_freed(has_a_fade):
     assert not strays(towers) and towers.household(stray).link.hop.name.startswith("via")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its probes can show where it is")
 def test_a_stray_that_answers_no_ping_takes_no_more_than_its_neighbours():
     towers = Towers(*HILL)
     listed, [stray] = towers.add("north", 3), misfile(towers, "north", None)
@@ -114,6 +113,47 @@ def test_a_stray_that_answers_no_ping_takes_no_more_than_its_neighbours():
     warm(towers).run(60)
     towers.run(10)
     assert got_kbps([stray]) < 1.25 * got_kbps(listed) / 3
+
+
+@EITHER_WAY
+@pytest.mark.parametrize("filed", [None, "south", "west"])
+@pytest.mark.parametrize(("wanted", "real_kbps"), [((math.inf, 0), 8000), ((0, math.inf), 21_600)], ids=["down", "up"])
+def test_a_stray_that_answers_no_ping_is_found_among_others_that_answer_none(has_timestamps, filed, wanted, real_kbps):
+    towers, way = Towers(*HILL, has_timestamps=has_timestamps), wanted.index(math.inf)
+    listed, others = towers.add("north", 3, *wanted), towers.add("east", 8, 2000) + towers.add("west", 8, 2000)
+    [stray] = misfile(towers, "north", filed, kbps=wanted[0], up_kbps=wanted[1])
+    for home in stray, *others[1:-1]:
+        home.answers = False
+    warm(towers).airs["north"][0].kbps = real_kbps
+    towers.run(15)
+    towers.run(10)
+    assert strays(towers) == {stray.listed.prefixes[0]: "north"}
+    assert got_kbps(listed, way) > 0.85 * 0.75 * real_kbps and got_kbps(others) > 0.98 * 32_000
+
+
+@pytest.mark.parametrize("jitter_s", [0, 0.005])
+@pytest.mark.parametrize("tower_kbps", [75_000, 20_000, 15_000])
+def test_a_household_that_answers_no_ping_is_not_put_on_a_faded_sector_of_its_tower(jitter_s, tower_kbps):
+    """The tower delays a train as the sector would when dry. It is not full, so the gate does not know its rate."""
+    towers = Towers(*HILL, jitter_s=jitter_s)
+    towers.add("north", 3), towers.add("south", 2, 0)
+    others = towers.add("south", 3, 1500)
+    for home in others:
+        home.answers = False
+    warm(towers).airs["north"][0].kbps = 6000
+    towers.airs["hill"][0].kbps = tower_kbps
+    for _ in range(60):
+        towers.run(1)
+        assert not strays(towers) and got_kbps(others) > 0.98 * 4500
+    assert 0 < max(towers.trains[home] for home in others) < 60
+
+
+def test_households_that_answer_pings_with_no_delay_are_sent_no_train():
+    towers = Towers(*HILL)
+    towers.add("north", 3), towers.add("south", 3), towers.add("west", 3)
+    warm(towers).airs["north"][0].kbps = 6000
+    towers.run(30)
+    assert not towers.trains
 
 
 def crowded(filed, jitter_s):
@@ -125,6 +165,12 @@ def crowded(filed, jitter_s):
     towers.run(60)
     towers.run(10)
     return min(got_kbps([each]) for each in listed) / 800, delay_s(towers, "north")
+
+
+@pytest.mark.parametrize("jitter_s", [0, 0.005])
+def test_strays_that_outnumber_the_households_of_their_filed_sector_starve_nobody(jitter_s):
+    part, queue_s = crowded("south", jitter_s)
+    assert part > 0.95 and queue_s < 0.1
 
 
 @pytest.mark.parametrize("jitter_s", [0, 0.005])

@@ -24,11 +24,12 @@ from tests.radio.linux.traffic import until
 pytestmark = pytest.mark.realtime
 
 SECTORS = {7: "Nörd", 8: "Nörd", 9: "South", 10: "South"}
+PREROUTING = "type filter hook prerouting priority 0"
 
 
 class Hill:
-    def __init__(self, roofs, tower="Hill"):
-        self.roofs, self._tower = roofs, tower
+    def __init__(self, roofs, tower="Hill", filed=SECTORS):
+        self.roofs, self._tower, self._filed = roofs, tower, filed
         chain(roofs, "abcd")
         roofs.wire("c", "e")
         roofs.route("dcba", "default"), roofs.route("ecba", "default")
@@ -38,7 +39,7 @@ class Hill:
         roofs["a"].configure('[households]\nfile = "ShapedDevices.csv"\n[gate]')
 
     def write(self, relay, network):
-        rows = [row(n, f"10.64.{n}.0/24", node, 50) for n, node in SECTORS.items()]
+        rows = [row(n, f"10.64.{n}.0/24", node, 50) for n, node in self._filed.items()]
         (self.roofs[relay].folder / "ShapedDevices.csv").write_text(LIBREQOS + "".join(rows))
         (self.roofs[relay].folder / "network.json").write_text(json.dumps(network))
 
@@ -85,6 +86,27 @@ def test_a_sectors_fade_is_told_from_its_towers_and_each_is_followed(roofs):
         await expect_no_loss(roofs.traffic(roofs["a"].namespace, *hill.homes[9], 3478), CALL, 900, 0.06)
         learned = await capacities_kbps(client)
         assert 7000 < learned["Hill"] < 11_500 and min(learned["Nörd"], learned["South"]) > 12_000
+
+    roofs.play("a", story)
+
+
+@pytest.mark.parametrize("filed", ["South", ""], ids=["on another sector", "on no link"])
+def test_a_misfiled_household_that_answers_no_ping_is_found_and_an_innocent_one_is_left_alone(roofs, filed):
+    hill = Hill(roofs, filed=SECTORS | {8: filed, 10: filed})
+    deaf = "ip daddr { 10.64.8.0/24, 10.64.10.0/24 } ip protocol icmp drop"
+    for name in "de":
+        roofs[name].namespace.feed("nft -f -", [f"table ip deaf {{ chain c {{ {PREROUTING}; {deaf}; }}; }}"])
+    hill.start()
+
+    async def story(client):
+        set_mbps(roofs, "c", "d", 8)
+        transfers, began = hill.download(7, 8, 10), time.monotonic()
+        await until(lambda: "10.64.8.0/24" in roofs.status("a")["gate"]["report"].get("strays", ()), "the finding", 25)
+        print(f"found after {time.monotonic() - began:.1f} s")
+        listed, stray, innocent = await rates(transfers)
+        found = (await client.status()).gate.report.strays
+        assert {"10.64.10.0/24": "South"} | found == {"10.64.8.0/24": "Nörd", "10.64.10.0/24": "South"}
+        assert listed > 2800 and listed + stray > 6000 and innocent > 14_000
 
     roofs.play("a", story)
 

@@ -2,7 +2,7 @@
 
 import math
 import random
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from heapq import heappop, heappush
 from ipaddress import ip_address
@@ -12,6 +12,7 @@ from statistics import fmean
 from airfare.gate.capacity import Capacity
 from airfare.gate.learning import Learning
 from airfare.gate.numbers import Part, household_class
+from airfare.gate.strays import PACKET_KBIT
 from airfare.gate.tree import Tree
 from airfare.gate.watching import WatchedCapacity
 from airfare.gate.ways import Ways
@@ -66,6 +67,7 @@ class Towers:
         self.now, self.probes, self._ticks, self._answers, self._order = 0.0, 0, 0, [], count()
         self._has_timestamps, self._jitter_s, self._shapes = has_timestamps, jitter_s, shapes
         self._draw, self.detour_s = random.Random(1), 0.0
+        self.trains = Counter()  # by home
 
     def add(self, link, number=1, kbps=math.inf, up_kbps=0, places=True, calls=False, **plan):
         """Returns the new homes."""
@@ -169,16 +171,37 @@ class Towers:
             if learning.strays.step(now):
                 self.reload()
         self.probes += len(questions)
+        train_ends_s, train_s = defaultdict(float), defaultdict(float)
         for question in questions:
             home = self.homes.get(question.witness.address)
-            if home is None or (home.answers and all(self._draw.random() >= air.loss for air in home.airs[0])):
+            if question.packets:
+                self.trains[home] += 1
+                _send_a_train(home.airs[0], question.packets * PACKET_KBIT, train_ends_s, train_s)
+            elif home is None or (home.answers and all(self._draw.random() >= air.loss for air in home.airs[0])):
                 there_s, back_s = (self._wait_s(airs) for airs in (home.airs if home else ((), ())))
+                there_s += _behind_a_train_s(home.airs[0], train_ends_s) if home and train_ends_s else 0
                 its_time_s = round(7000 + now + there_s, 3) if self._has_timestamps else None
                 heappush(self._answers, (now + there_s + back_s, next(self._order), question, now, its_time_s))
+        for air, seconds in train_s.items():
+            air.queue_s += seconds
 
     def _wait_s(self, airs):
         beyond_s = self.detour_s + self._jitter_s * self._draw.expovariate(1) if airs else 0
         return 0.002 + sum(air.queue_s for air in airs) + beyond_s
+
+
+def _send_a_train(airs, kbit, ends_s, taken_s):
+    """Notes when the trains have left each queue, and how long they take there. A full queue drops the rest."""
+    head_s = tail_s = 0
+    for air in airs:
+        seconds = max(min(kbit / air.kbps, air.buffer_s - air.queue_s - taken_s[air]), 0)
+        kbit, head_s = seconds * air.kbps, max(head_s + air.queue_s, ends_s[air])
+        ends_s[air] = tail_s = max(tail_s, head_s + seconds)
+        taken_s[air] += seconds
+
+
+def _behind_a_train_s(airs, ends_s):
+    return max(max(ends_s.get(air, 0) for air in airs) - sum(air.queue_s for air in airs), 0)
 
 
 def got_kbps(homes, way=0):

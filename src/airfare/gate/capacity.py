@@ -117,7 +117,7 @@ class Capacity:
         self.is_binding = False  # whether a learned limit is being used
         self._found_kbps = self._settled_kbps = self._told_kbps = math.inf
         self._rises_at = self._gave_up_at = self._deaf_until = -math.inf
-        self._rising_s = self._put_off_s = 0.0
+        self._rising_s = 0.0
         self._vain_at: deque[float] = deque(maxlen=VAIN_TRIALS)
         self._for_streams = SteadyCapacity()
 
@@ -167,10 +167,6 @@ class Capacity:
         self._deaf_until = max(self._deaf_until, deaf_until)
         self.kbps = self.limit_kbps = self.most_kbps
         self._spell, self._for_streams = None, SteadyCapacity()
-
-    def put_off_rising(self, seconds: float) -> None:
-        """Once."""
-        self._put_off_s = seconds
 
     def widen(self, kbps: float) -> None:
         """For traffic that has been crossing the link uncounted."""
@@ -357,9 +353,6 @@ class Capacity:
     def _rise(self, seconds: float, kbit: float) -> None:
         self.is_binding = self.kbps < self.most_kbps and kbit >= USED * self.kbps * seconds
         if self.kbps >= self.most_kbps:
-            return
-        if self._put_off_s > 0:
-            self._put_off_s -= seconds
             return
         rise = IDLE_RISE
         if self.is_binding:

@@ -357,12 +357,11 @@ def _read_far_end(direction: Direction) -> Program:
 
 
 def _pass_probes(direction: Direction) -> Program:
-    """A probe must wait only in the radios. On the way down, only this machine's own can pass for one."""
+    """A probe or a train must wait only in the radios. On the way down, only this machine's own can pass for one."""
     is_ours = [load(R1, 8, PACKET, _SOCKET), jump_if(R1, "==", 0, "no probe")]
+    is_small = [load(R1, 4, PACKET, _LENGTH), jump_if(R1, ">", SMALL_BYTES, "no probe")]
     return [
-        *(is_ours if direction is Direction.DOWN else []),
-        load(R1, 4, PACKET, _LENGTH),
-        jump_if(R1, ">", SMALL_BYTES, "no probe"),
+        *(is_ours if direction is Direction.DOWN else is_small),
         load(R1, 4, STACK, _TRANSPORT),
         jump_if(R1, "==", socket.IPPROTO_ICMP, "pass"),
         jump_if(R1, "==", socket.IPPROTO_ICMPV6, "pass"),

@@ -63,6 +63,7 @@ class Witness:
     _quickest_s: tuple[float, float] = math.inf, math.inf
     _span_ends_at: float = -math.inf
     _offset_s: float | None = None  # its clock less ours, plus the way there with no queue
+    _former: tuple[float, float | None] = math.inf, None  # the quickest round trip that was forgotten, and that offset
 
     def __post_init__(self) -> None:
         self.asks_time = self.address.version == 4  # IPv6 has no timestamps.
@@ -94,10 +95,24 @@ class Witness:
         self._offset_s = way_s - down_s
         return Delays(delay_s, down_s)
 
+    def is_answering(self, now: float) -> bool:
+        return self._unanswered < TRIES and self.has_answered_since(now - BASELINE_S)
+
     def has_answered_since(self, at: float) -> bool:
         return self._heard_at >= at
 
+    @property
+    def detour_s(self) -> float:
+        """By which its baseline has been raised."""
+        return max(quickest_s - self._former[0], 0) if (quickest_s := min(self._quickest_s)) < math.inf else 0
+
+    def recall_baseline(self) -> None:
+        if self.detour_s:
+            self._quickest_s, self._offset_s = (self._quickest_s[0], self._former[0]), self._former[1]
+
     def forget_baseline(self) -> None:
+        if min(self._quickest_s) < self._former[0] + CLEAR_S:
+            self._former = min(self._quickest_s), self._offset_s
         self._quickest_s, self._offset_s, self.may_be_queued = (math.inf, math.inf), None, False
 
 

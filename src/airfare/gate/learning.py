@@ -14,9 +14,9 @@ from typing import NamedTuple
 from airfare.gate.blame import Blame
 from airfare.gate.capacity import JITTER_TIMES, QUEUED_S, Sample
 from airfare.gate.delays import LOST_S, Delays, Panel, Round, Witness
-from airfare.gate.nodes import Link, Node, Station
+from airfare.gate.nodes import Link, Node, Station, witnesses_behind
 from airfare.gate.numbers import Direction
-from airfare.gate.strays import ASKED_AGAIN, ASKED_IN_TURN, Strays
+from airfare.gate.strays import Strays
 from airfare.gate.tree import Tree
 from airfare.gate.watching import Agreement, WatchedCapacity, is_surely_its_own
 
@@ -41,6 +41,7 @@ class Question(NamedTuple):
     witness: Witness
     node: Node
     round: Round
+    packets: int = 0  # of a train, which takes the place of the probe
 
     @property
     def link(self) -> Link:
@@ -98,15 +99,12 @@ class Learning:
     def due(self, now: float) -> Iterator[Question]:
         if now >= self._asked_at + 0.75 * ROUND_S:
             self._asked_at = now
-            for_strays = (ASKED_IN_TURN + ASKED_AGAIN) // 2 * self.strays.has_suspects
-            yield from self._take_turns(now, self._urgent, MOST_ROUNDS - MOST_CALM - for_strays)
-            asked = (each for each in self._urgent if isinstance(each, Link) and each.panel.asked_at == now)
-            for household, begun in self.strays.ask(now, asked) if for_strays else ():
-                yield Question(household.witness, household.link, begun)
+            yield from self._take_turns(now, self._urgent, MOST_ROUNDS - MOST_CALM - 1)
             yield from self._take_turns(now, (node for node in self._busy if node not in self._urgent), MOST_CALM)
+            yield from (Question(*each) for each in self.strays.ask(now))
 
     def hear(self, now: float, question: Question, delays: Delays) -> None:
-        witness, node, asked = question
+        witness, node, asked, _ = question
         if asked.answers and isinstance(node, Link):
             self._look_for_a_station(now, witness, delays.round_trip_s - asked.delays.round_trip_s)
         asked.answers.append((delays, witness))
@@ -192,6 +190,8 @@ class Learning:
         notes.blame.note(whole.round_trip_s, arrived)
         own = whole.beyond(finished.before.delays if finished.before and finished.before.is_telling else _NO_DELAYS)
         finished.own = own
+        if isinstance(node, Link) and node.hop.is_stated:
+            self.strays.note(now, node, finished, own)
         if isinstance(down, WatchedCapacity):
             is_shared = not (isinstance(node, Link) and node.children) or notes.agreement.is_one_queue(finished)
             own = own if is_shared and is_surely_its_own(own, whole) else _NO_DELAYS
@@ -215,7 +215,7 @@ class Learning:
         if is_distance and blames_uploads:
             notes.blame.try_the_other(now, node.capacities)
         elif is_distance:
-            for witness in _witnesses_behind(node):
+            for witness in witnesses_behind(node):
                 witness.forget_baseline()
 
 
@@ -263,11 +263,3 @@ def _is_held(node: Node) -> bool:
 def _needs_probes(now: float, station: Station) -> bool:
     """One that only has a figure is probed as one of its sector's households."""
     return now < station.needed_until or any(each.kbps < each.most_kbps for each in station.capacities)
-
-
-def _witnesses_behind(node: Node) -> Iterator[Witness]:
-    if isinstance(node, Station):
-        yield node.household.witness
-        return
-    for link in node.descendants():
-        yield from filter(None, (link.router, *(home.witness for home in link.households)))

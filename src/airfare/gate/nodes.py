@@ -110,7 +110,6 @@ class Household:
     terms: list[Terms | None] = field(default_factory=lambda: [None, None])  # for which its classes were made
     station: "Station | None" = None
     is_stray: bool = False  # It has been found behind its link, and the files put it elsewhere.
-    pulse_kbps: tuple[float, float] = math.inf, math.inf  # by direction, while it is slowed to see where it is
     booked_kbps: float = 0  # while it attends a meeting
 
 
@@ -129,3 +128,11 @@ class Station:
 
 
 Node: TypeAlias = Link | Station
+
+
+def witnesses_behind(node: Node) -> Iterator[Witness]:
+    if isinstance(node, Station):
+        yield node.household.witness
+        return
+    for link in node.descendants():
+        yield from filter(None, (link.router, *(home.witness for home in link.households)))

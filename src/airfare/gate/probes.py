@@ -21,6 +21,8 @@ _SO_TIMESTAMP, _STAMP = 63, struct.Struct("=qq")  # SO_TIMESTAMP_NEW, which has 
 _SOL_RAW, _FILTER = 255, 1
 _BUFFER_BYTES = 4 << 20  # A probe counts against it while it waits in any of this machine's queues, as for ARP.
 _MOST_READ = 4096  # at once
+_SEQUENCES = 2**15
+_TRAIN_BYTES = 1208  # With their headers, these fit IPv6's least MTU.
 
 
 class Answer(NamedTuple, Generic[T]):
@@ -46,15 +48,25 @@ class Probes(Generic[T]):
             each.close()
 
     def send(self, question: T, to: Address, *, asks_time: bool) -> None:
-        self._sequence = (self._sequence + 1) % 2**15
+        self._sequence = (self._sequence + 1) % _SEQUENCES
         kind = _ECHO_V6 if to.version == 6 else _TIMESTAMP if asks_time else _ECHO
-        total = (kind << 8) + self._identifier + self._sequence
-        checksum = ~(total % 0xFFFF) & 0xFFFF
-        probe, host = _HEAD.pack(kind, checksum, self._identifier, self._sequence) + bytes(12), str(to)
+        probe, host = self._head(kind, self._sequence) + bytes(12), str(to)
         with contextlib.suppress(OSError, KeyError):
             address = socket.getaddrinfo(host, 0, flags=socket.AI_NUMERICHOST)[0][4] if "%" in host else (host, 0)
             self._out[self._sequence] = question, host.partition("%")[0], time.monotonic()
             self._sockets[to.version].sendto(probe, address)
+
+    def send_train(self, to: Address, packets: int) -> None:
+        """Large echo requests. Any answers are ignored."""
+        packet, host = self._head(_ECHO_V6 if to.version == 6 else _ECHO, _SEQUENCES) + bytes(_TRAIN_BYTES), str(to)
+        with contextlib.suppress(OSError, KeyError):
+            for _ in range(packets):
+                self._sockets[to.version].sendto(packet, (host, 0))
+
+    def _head(self, kind: int, sequence: int) -> bytes:
+        """For a message whose other bytes are zeros."""
+        checksum = ~(((kind << 8) + self._identifier + sequence) % 0xFFFF) & 0xFFFF
+        return _HEAD.pack(kind, checksum, self._identifier, sequence)
 
     def answers(self) -> Iterator[Answer[T]]:
         ahead_s = time.time() - time.monotonic()

@@ -1,75 +1,151 @@
 """Finds households that are behind another stated link than the files say. Nothing here does any I/O.
 
-Such a stray's traffic is not counted on its real link, so it fills that link's queue, and looks like a fade. But its
-own probes then wait in that queue too. So while a stated link has a queue, the suspects are probed at the same moments.
-One whose delay rises and falls with that link's, time after time, is moved there. It moves back if that ceases.
-Several strays can keep a queue full, whichever of them is slowed. So the suspects that wait as long as a link's own
-households do are slowed together, for a moment at a time, to make that queue move.
+Such a stray's traffic is not counted on its real link, so it fills that link's queue, and looks like a fade. To test a
+suspect, the gate sends it a short train of large packets, between two probes to one of the link's own witnesses. If the
+train crosses the link, the second probe waits for it. The suspect need not answer, and is not slowed.
+
+A slower link on the way would delay that probe too, unless the probe makes up the time behind a queue in the tested
+link. So a test first makes such a queue, with a train to the witness. That costs airtime on a link that is short of it,
+so suspects are screened first: by whether a ping to them meets the link's queue, and then by a train alone.
 """
 
 import math
-from collections import deque
-from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from enum import Enum, auto
 from itertools import islice
+from statistics import stdev
 from typing import NamedTuple
 
-from airfare.gate.capacity import JITTER_TIMES, LEAST_KBPS
-from airfare.gate.delays import Round, Totals
-from airfare.gate.nodes import Household, Link
+from airfare.gate.capacity import JITTER_TIMES, LEAST_KBPS, QUEUED_S
+from airfare.gate.delays import Delays, Round, Totals, Witness
+from airfare.gate.nodes import Household, Link, witnesses_behind
 from airfare.gate.tree import Found, Tree
 
-ASKED_IN_TURN, ASKED_AGAIN = 4, 4  # suspects in each round. The second are those with some evidence against them
-ANSWERED_S = 1.0  # after which a round is judged
-MOVE_S, NOISE_S, ALIKE = 0.005, 0.002, 0.3  # Two moves are alike if they differ by the noise and this part of one.
-SURE_TURNS, MISS = 6, 0.5  # Two fades can begin together, so only turns count. A move that is not followed counts off.
-OUT_OF_STEP_S = 0.8  # Two learners can keep time with each other, so a likely suspect's is delayed by this much.
-STANDING_S = 0.05  # of delay, through a whole step
-PULSE_S, PULSE_PART = 1.0, 0.3  # for which a suspect is slowed and then left alone, and to this part of its use
-FEW = 2  # households. A link that has no more may have been given only strays
+PACKET_KBIT = 10  # of a train, with its headers
+TRAIN_S, OWN_TRAIN_S = 0.012, 0.05  # A train takes the link the first, and is at most the second of the suspect's use.
+LEAST_TRAIN_S, MOST_PACKETS = 0.001, 128
+COVER = 2  # The queue that a test needs, in trains
+MOST_IN_LINE = 16  # suspects for one link in one step
+FRESH_S = 0.15  # for which a link counts as having the queue that its last round showed
+LATELY_S = 10.0  # for which suspects are still tried after that
+HIDDEN_S = 120.0  # likewise, if that queue may still be there
+APART_S = 0.25  # between the trains to one suspect, and between the tests on one link
+CALM_S = 3.0  # after a test, in which the link's jitter is overestimated
+ANSWERED_S = 1.0  # after which a trial is judged, beyond the delay of the link's queue
+SCREENS = 2  # A suspect goes on to the next stage, or is cleared, once its screenings lean one way by so many.
+LEAST_TESTS, MOST_TESTS = 6, 60
+CROSSES, LEAST_SPREAD = 0.5, 0.3  # A score above the first suggests a stray. The second is for a calm link.
+MOST_SCORE = 3  # either way, so that one hiccup decides nothing
+CONVICTS, ACQUITS = 14, -3  # logarithms of the odds that it is one
+FASTER = 1.25  # A test can make a queue in a link only if those before it are so many times as fast.
+FIRST_REST_S, REST_GROWTH = 10.0, 4  # after a verdict, until the suspect is tried on that link again
 KEPT_S = 1800.0  # after the last evidence, since a link that is held to its rate shows no more
 
 
-class _Probed(NamedTuple):
-    at: float
-    links: list[tuple[Link, Round]]
-    suspects: list[tuple[Household, Round]]
+class Probe(NamedTuple):
+    """A probe, or a train of so many packets."""
+
+    witness: Witness
+    link: Link
+    round: Round
+    packets: int = 0
+
+
+class _Verdict(Enum):
+    BEHIND = auto()
+    ELSEWHERE = auto()
 
 
 @dataclass(slots=True)
-class _Likeness:
-    """Of one household's delay and one link's. The first three are as of the link's last move."""
+class _Case:
+    """Whether one household is behind one link."""
 
-    own_s: float  # in the link's own queue
-    whole_s: float  # from the gate to the link's far end
-    its_s: float  # to the household
-    is_rising: bool = False
-    turns: float = 0  # from rising to falling or back, that the two have made together
+    tried_at: float = -math.inf
+    rests_until: float = -math.inf
+    rest_s: float = FIRST_REST_S
+    pings: int = 0  # those that have put it there, less those that have not
+    signs: int = 0  # likewise, of the trains that have screened it
+    tests: int = 0  # with those that have shown nothing
+    scores: list[float] = field(default_factory=list)  # of its tests: 1 if the train has crossed the link, 0 if not
+    spread: float = LEAST_SPREAD  # by which they are taken to vary at least
 
-    def note(self, own_s: float, whole_s: float, its_s: float, jitter_s: float) -> None:
-        if abs(move_s := own_s - self.own_s) < MOVE_S + JITTER_TIMES * jitter_s:
-            return
-        if abs(its_s - self.its_s - (whole_s - self.whole_s)) > NOISE_S + ALIKE * abs(move_s):
-            self.turns = max(self.turns - MISS, 0)
-        elif self.is_rising != (move_s > 0):
-            self.turns, self.is_rising = min(self.turns + 1, 2 * SURE_TURNS), move_s > 0
-        self.own_s, self.whole_s, self.its_s = own_s, whole_s, its_s
+    @property
+    def is_likely(self) -> bool:
+        return self.signs >= SCREENS
+
+    def needs_pings(self, now: float, household: Household) -> bool:
+        return self.pings < SCREENS and not self.is_likely and _is_probed(now, household)
+
+    @property
+    def verdict(self) -> _Verdict | None:
+        if min(self.pings, self.signs) <= -SCREENS or self.tests > MOST_TESTS:
+            return _Verdict.ELSEWHERE
+        if len(self.scores) < LEAST_TESTS:
+            return None
+        odds = sum(each - CROSSES for each in self.scores) / max(stdev(self.scores), self.spread) ** 2
+        if odds > CONVICTS:
+            return _Verdict.BEHIND
+        return _Verdict.ELSEWHERE if odds < ACQUITS else None
+
+
+@dataclass(slots=True)
+class _Inquiry:
+    """Into one link that has had a queue."""
+
+    seen_at: float  # The first four are of its last round.
+    witness: Witness
+    whole: Delays
+    own: Delays
+    jitter_s: float = 0  # as of when no test had lately added to it
+    queued_at: float = -math.inf
+    tried_at: float = -math.inf
+    tested_at: float = -math.inf
+    cases: dict[Household, _Case] = field(default_factory=dict)
+    line: list[Household] | None = None  # of the suspects to try in this step
+
+    def is_open(self, now: float) -> bool:
+        return now < self.queued_at + (HIDDEN_S if self.is_hidden else LATELY_S)
+
+    @property
+    def is_hidden(self) -> bool:
+        """Whether a delay has been taken for a longer route. It may be a queue that strays keep full."""
+        return self.witness.detour_s > QUEUED_S
+
+
+class _Trial(NamedTuple):
+    """A screening or a test. The rounds are probes to the link's witness, but `after` can be a ping to the suspect."""
+
+    due_at: float
+    household: Household
+    link: Link
+    case: _Case
+    nearer: Delays  # in the links before it
+    train_s: float  # that the link would take at least for the suspect's train, if there is one
+    nearer_train_s: float  # that the links before it would take
+    is_test: bool
+    first: Round
+    covered: Round  # after the train to the witness, if there is one
+    after: Round
 
 
 class Strays:
     def __init__(self, tree: Tree) -> None:
         self._tree = tree
-        self._suspects: deque[Household] = deque()
-        self._likeness: dict[Household, dict[Link, _Likeness]] = {}
-        self._likely: list[Household] = []
-        self._delayed: set[Household] = set()
-        self._pulsed: set[Household] = set()
-        self._pulsed_at = -math.inf
-        self._probed: deque[_Probed] = deque()
+        self._suspects: list[Household] | None = None  # in this step, the busiest first
+        self._suspects_kbps = 0.0
+        self._inquiries: dict[Link, _Inquiry] = {}
+        self._trials: list[_Trial] = []
 
-    @property
-    def has_suspects(self) -> bool:
-        return bool(self._suspects)
+    def note(self, now: float, link: Link, finished: Round, own: Delays) -> None:
+        """Takes each round that has shown a stated link's own delay."""
+        if (is_queued := _is_queued(link, own)) or link in self._inquiries:
+            _, witness = min(finished.answers, key=lambda each: each[0].round_trip_s)
+            inquiry = self._inquiries.setdefault(link, _Inquiry(now, witness, finished.delays, own))
+            inquiry.seen_at, inquiry.witness, inquiry.whole, inquiry.own = now, witness, finished.delays, own
+            inquiry.queued_at = now if is_queued else inquiry.queued_at
+            if now > inquiry.tested_at + CALM_S:
+                inquiry.jitter_s = max(each.jitter_s for each in link.capacities)
 
     def step(self, now: float) -> list[tuple[str, ...]]:
         """Returns the households that must be placed again."""
@@ -77,115 +153,193 @@ class Strays:
         moved = [key for key, each in found.items() if now > each.until or key not in self._tree.households]
         for key in moved:
             del found[key]
-        answered = []
-        while self._probed and now > self._probed[0].at + ANSWERED_S:
-            self._compare(probed := self._probed.popleft())
-            answered.append(probed)
-        self._pulse(now, answered)
-        suspects = {each for each in self._tree.busy if self._is_a_suspect(now, each)}
-        self._suspects = deque([*(each for each in self._suspects if each in suspects), *suspects - {*self._suspects}])
-        self._likeness = {
-            each: known
-            for each, known in self._likeness.items()
-            if each in self._tree.busy and each.listed.prefixes not in moved
-        }
-        self._delayed &= self._likeness.keys()
-        moved += [each.listed.prefixes for each in self._likeness if self._judge(now, each)]
-        likely = (each for each in self._suspects if not each.is_stray)
-        self._likely = [each for each in likely if any(it.turns for it in self._likeness.get(each, {}).values())]
+        trials, self._trials = self._trials, []
+        for trial in trials:
+            if now < trial.due_at and not trial.after.answers:
+                self._trials.append(trial)
+            elif self._judge(now, trial):
+                moved.append(trial.household.listed.prefixes)
+        self._inquiries = {link: each for link, each in self._inquiries.items() if now < each.queued_at + KEPT_S}
+        self._suspects = None
+        for inquiry in self._inquiries.values():
+            inquiry.line = None
         return moved
 
-    def ask(self, now: float, links: Iterable[Link]) -> Iterator[tuple[Household, Round]]:
-        """Takes the links that may have queues, and have just been probed."""
-        rounds = [(link, link.panel.latest) for link in links if link.hop.is_stated and link.panel.latest]
-        if not (rounds and self._suspects):
-            return
-        self._suspects.rotate(ASKED_IN_TURN)
-        chosen = dict.fromkeys([*self._likely[:ASKED_AGAIN], *islice(self._suspects, ASKED_IN_TURN)])
-        self._probed.append(probed := _Probed(now, rounds, [(each, Round(Totals(now, 0, 0), 1)) for each in chosen]))
-        for household, begun in probed.suspects:
-            household.witness.ask(now)
-            yield household, begun
+    def ask(self, now: float) -> Iterator[Probe]:
+        """One trial, which must be sent in this order and with no pause. The links take turns."""
+        lately = (each for each in self._inquiries.items() if each[1].is_open(now))
+        for link, inquiry in sorted(lately, key=lambda each: each[1].tried_at):
+            if now < inquiry.seen_at + FRESH_S and (household := self._next_suspect(now, link, inquiry)):
+                yield from self._try(now, household, link, inquiry)
+                return
 
-    def _is_a_suspect(self, now: float, household: Household) -> bool:
-        link, station = household.link, household.station
-        if max(each.use_kbps for each in household.shares) < LEAST_KBPS or household.witness.mute_until > now:
-            return False
-        if household.is_stray or not link.hop.is_stated or (station and station.panel.is_heard):
-            return True
-        return _size(link) <= FEW and any(each.is_queued or each.kbps < each.most_kbps for each in link.capacities)
+    def _next_suspect(self, now: float, link: Link, inquiry: _Inquiry) -> Household | None:
+        if inquiry.line is None:
+            inquiry.line = self._line_up(now, link, inquiry)
+        is_queued = _is_queued(link, inquiry.own)
+        is_full = is_queued or inquiry.is_hidden or any(each.is_testing for each in link.capacities)
+        can_test = is_queued or FASTER * link.capacities[0].kbps < _nearer_kbps(link)
+        for household in inquiry.line:
+            case = inquiry.cases.get(household) or _Case()
+            if case.is_likely:
+                is_due = can_test and now >= inquiry.tested_at + APART_S
+            else:
+                is_due = is_queued if case.needs_pings(now, household) else is_full and now >= case.tried_at + APART_S
+            if is_due:
+                inquiry.line.remove(household), inquiry.line.append(household)
+                return household
+        return None
 
-    def _compare(self, probed: _Probed) -> None:
-        links = [(link, each.own.round_trip_s, each.delays.round_trip_s) for link, each in probed.links if each.own]
-        for household, asked in (each for each in probed.suspects if each[1].answers):
-            known, its_s = self._likeness.setdefault(household, {}), asked.delays.round_trip_s
-            for link, own_s, whole_s in links:
-                if likeness := known.get(link):
-                    likeness.note(own_s, whole_s, its_s, sum(each.jitter_s for each in link.capacities))
-                else:
-                    is_known = household.is_stray and link is household.link
-                    known[link] = _Likeness(own_s, whole_s, its_s, turns=SURE_TURNS * is_known)
-
-    def _pulse(self, now: float, answered: list[_Probed]) -> None:
-        for household in self._pulsed if now >= self._pulsed_at + PULSE_S else ():
-            household.pulse_kbps = math.inf, math.inf
-        if now < self._pulsed_at + 2 * PULSE_S:
-            return
-        self._pulsed = {each for each in _in_standing_queues(answered) if each in self._tree.busy}
-        for household in self._pulsed:
-            self._pulsed_at = now
-            down, up = (max(PULSE_PART * each.use_kbps, each.calls_kbps, LEAST_KBPS) for each in household.shares)
-            household.pulse_kbps = down, up
-
-    def _judge(self, now: float, household: Household) -> bool:
-        """Returns whether it must move."""
-        found, key, known = self._tree.found, household.listed.prefixes, self._likeness[household]
-        if household.is_stray and key in found and (likeness := known.get(household.link)):
-            if not likeness.turns:
-                del found[key]
-                return True
-            if likeness.turns > SURE_TURNS:
-                found[key], likeness.turns = found[key]._replace(until=now + KEPT_S), SURE_TURNS
-        likely = [link for link, each in known.items() if each.turns >= SURE_TURNS / 2 and _may_hold(link, household)]
-        if likely and household not in self._delayed:
-            self._delayed.add(household)
-            for capacity in (household.station or household.link).capacities:
-                capacity.put_off_rising(OUT_OF_STEP_S)
-        elif not likely:
-            self._delayed.discard(household)
-        link = max(likely, key=lambda each: len(list(each.way())), default=None)
-        if link is None or known[link].turns < SURE_TURNS or not set(likely) <= set(link.way()):
-            return False
-        found[key] = Found(
-            found[key].filed_at if key in found else household.link.hop.name, link.hop.name, now + KEPT_S
+    def _line_up(self, now: float, link: Link, inquiry: _Inquiry) -> list[Household]:
+        """The likeliest come first, and then the busiest."""
+        if self._suspects is None:
+            troubled = {each for each in self._inquiries if _is_troubled(each)}
+            suspects = (each for each in self._tree.busy if _is_a_suspect(now, each, troubled))
+            self._suspects = sorted(suspects, key=lambda each: (-_use_kbps(each), each.number))
+            self._suspects_kbps = sum(each.shares[0].use_kbps for each in self._suspects)
+        cases = inquiry.cases = {each: case for each, case in inquiry.cases.items() if now < case.tried_at + KEPT_S}
+        awake = (each for each in self._suspects if each not in cases or now >= cases[each].rests_until)
+        line = islice(
+            (each for each in awake if _may_hold(now, link, each) and self._train_packets(link, each)), MOST_IN_LINE
         )
+        return sorted(line, key=lambda each: -cases[each].pings - cases[each].signs if each in cases else 0)
+
+    def _try(self, now: float, household: Household, link: Link, inquiry: _Inquiry) -> Iterator[Probe]:
+        case, witness = inquiry.cases.setdefault(household, _Case()), inquiry.witness
+        case.tried_at = inquiry.tried_at = now
+        inquiry.tested_at = now if case.is_likely else inquiry.tested_at
+        packets = self._train_packets(link, household) * (not case.needs_pings(now, household))
+        train_s, nearer_s = (packets * PACKET_KBIT / kbps for kbps in (self._whole_kbps(link), _nearer_kbps(link)))
+        case.spread = max(2 * inquiry.jitter_s / train_s, LEAST_SPREAD) if packets else case.spread
+        first, covered, after = (Round(Totals(now, 0, 0), 1) for _ in range(3))
+        yield Probe(witness, link, first)
+        if case.is_likely and _down_s(inquiry.own) < COVER * train_s and not inquiry.is_hidden:
+            yield from (Probe(witness, link, covered, COVER * packets), Probe(witness, link, covered))
+        else:
+            covered = first
+        if packets:
+            yield from (Probe(household.witness, household.link, after, packets), Probe(witness, link, after))
+        else:
+            household.witness.ask(now)
+            yield Probe(household.witness, household.link, after)
+        due_at, nearer = now + inquiry.whole.round_trip_s + ANSWERED_S, inquiry.whole.beyond(inquiry.own)
+        rounds = first, covered, after
+        self._trials.append(_Trial(due_at, household, link, case, nearer, train_s, nearer_s, case.is_likely, *rounds))
+
+    def _whole_kbps(self, link: Link) -> float:
+        """The most that it may be carrying, if all the suspects are behind it."""
+        return min(link.capacities[0].most_kbps, link.capacities[0].kbps + self._suspects_kbps)
+
+    def _train_packets(self, link: Link, household: Household) -> int:
+        """There are none for a household that takes too little of the link to be noticed there."""
+        kbps = self._whole_kbps(link)
+        kbit = min(TRAIN_S * kbps, OWN_TRAIN_S * _use_kbps(household), MOST_PACKETS * PACKET_KBIT)
+        return math.ceil(kbit / PACKET_KBIT) if kbit >= LEAST_TRAIN_S * kbps else 0
+
+    def _judge(self, now: float, trial: _Trial) -> bool:
+        """Returns whether the household must move."""
+        case, household, link = trial.case, trial.household, trial.link
+        found, key = self._tree.found, household.listed.prefixes
+        if now < case.rests_until or key not in self._tree.households:
+            return False
+        _note_evidence(trial)
+        if (verdict := case.verdict) is None:
+            return False
+        case.rests_until, case.rest_s = now + case.rest_s, min(REST_GROWTH * case.rest_s, KEPT_S / 2)
+        case.pings, case.signs, case.tests, case.scores = 0, SCREENS * (verdict is _Verdict.BEHIND), 0, []
+        if link is household.link and key in found:
+            if verdict is _Verdict.ELSEWHERE:
+                del found[key]
+                case.rest_s = FIRST_REST_S
+                return True
+            found[key] = found[key]._replace(until=now + KEPT_S)
+        elif verdict is _Verdict.BEHIND and _may_hold(now, link, household):
+            self._move(now, household, link)
+            return True
+        return False
+
+    def _move(self, now: float, household: Household, link: Link) -> None:
+        found, key = self._tree.found, household.listed.prefixes
+        filed_at = found[key].filed_at if key in found else household.link.hop.name
+        found[key] = Found(filed_at, link.hop.name, now + KEPT_S)
         for capacity in household.station.capacities if household.station else ():
             capacity.forget()
-        for capacity, share in zip(link.capacities, household.shares, strict=True):
-            capacity.widen(share.use_kbps)
-        known.clear()
-        return True
+        for each in set(link.way()) - set(household.link.way()):
+            for capacity, share in zip(each.capacities, household.shares, strict=True):
+                capacity.widen(share.use_kbps)
+        for witness in witnesses_behind(link):
+            witness.recall_baseline()
 
 
-def _in_standing_queues(answered: list[_Probed]) -> Iterator[Household]:
-    rounds = [each for probed in answered for each in probed.links if each[1].own]
-    drained = {link for link, each in rounds if each.own and each.own.round_trip_s < STANDING_S}
-    for probed in answered:
-        standing = [(link, each.delays.round_trip_s) for link, each in probed.links if each.own and link not in drained]
-        for household, asked in (each for each in probed.suspects if each[1].answers):
-            alike = (link for link, whole_s in standing if abs(asked.delays.round_trip_s - whole_s) < ALIKE * whole_s)
-            if any(_may_hold(link, household) for link in alike):
-                yield household
+def _note_evidence(trial: _Trial) -> None:
+    if not (trial.first.answers and trial.covered.answers and trial.after.answers):
+        return
+    case, first, covered, after = trial.case, trial.first.delays, trial.covered.delays, trial.after.delays
+    own, made_s = first.beyond(trial.nearer), _wait_s(first, covered)
+    if not trial.train_s:
+        if _is_queued(trial.link, own) and case.pings < SCREENS:
+            case.pings += 1 if after.round_trip_s > first.round_trip_s - own.round_trip_s / 2 else -1
+        return
+    case.tests += trial.is_test
+    train_s = max(trial.train_s, made_s / COVER)
+    score = _wait_s(covered, after) / train_s
+    cover_s = _down_s(own) + max(COVER * (train_s - trial.nearer_train_s), 0) * (trial.covered is not trial.first)
+    if trial.is_test and trial.nearer_train_s - cover_s < CROSSES * train_s:
+        case.scores.append(min(max(score, -MOST_SCORE), MOST_SCORE))
+    elif not case.is_likely:
+        case.signs += 1 if score > CROSSES else -1
 
 
-def _may_hold(link: Link, household: Household) -> bool:
+def _nearer_kbps(link: Link) -> float:
+    return min((each.capacities[0].kbps for each in link.way() if each is not link), default=math.inf)
+
+
+def _wait_s(earlier: Delays, later: Delays) -> float:
+    """A round trip is measured more finely than a timestamp is, but a queue on the way back would hide a train."""
+    if earlier.down_s is not None and later.down_s is not None and earlier.up_s > QUEUED_S:
+        return later.down_s - earlier.down_s
+    return later.round_trip_s - earlier.round_trip_s
+
+
+def _down_s(delays: Delays) -> float:
+    return delays.round_trip_s if delays.down_s is None else delays.down_s
+
+
+def _is_queued(link: Link, own: Delays) -> bool:
+    return own.round_trip_s > QUEUED_S + JITTER_TIMES * link.capacities[0].jitter_s
+
+
+def _is_troubled(link: Link) -> bool:
+    return any(each.is_queued or each.kbps < each.most_kbps for each in link.capacities)
+
+
+def _use_kbps(household: Household) -> float:
+    return max(each.use_kbps for each in household.shares)
+
+
+def _is_probed(now: float, household: Household) -> bool:
+    """Whether it answers for its own link. Only then is its round trip with no queue known."""
+    hop = household.link.hop
+    is_asked = hop.is_stated and hop.learns and not (hop.router or household.is_stray)
+    return is_asked and household.witness.is_answering(now)
+
+
+def _is_a_suspect(now: float, household: Household, troubled: set[Link]) -> bool:
+    has_a_queue = household.link in troubled or (household.station is not None and household.station.panel.is_heard)
+    return _use_kbps(household) >= LEAST_KBPS and (has_a_queue or not _is_probed(now, household))
+
+
+def _may_hold(now: float, link: Link, household: Household) -> bool:
     """Links that share a channel have one queue anyway. Of two that seem to be one, the smaller is the mistake."""
     own = household.link
+    if link in own.way():
+        return household.is_stray and link is own
     channels = {each.hop.channel for each in own.way()} - {None}
-    if link in own.way() or link.entrance is not own.entrance or channels & {each.hop.channel for each in link.way()}:
+    if link.entrance is not own.entrance or channels & {each.hop.channel for each in link.way()}:
         return False
-    return household.is_stray or not own.hop.is_stated or household.station is not None or _size(link) > _size(own)
+    shares_its_queue = household.is_stray or (_is_probed(now, household) and household.station is None)
+    return not shares_its_queue or own in link.way() or _size(link) > _size(own)
 
 
-def _size(link: Link) -> int:
-    return sum(len(each.households) for each in link.descendants())
+def _size(link: Link) -> tuple[int, int]:
+    return sum(not home.is_stray for each in link.descendants() for home in each.households), link.number

@@ -276,7 +276,7 @@ class Tree:
         for direction, share in enumerate(household.shares):
             plan_kbps = HEADERS * (household.listed.ceiling(uploads=bool(direction)) or math.inf)
             station_kbps = household.station.capacities[direction].limit_kbps if household.station else math.inf
-            share.ceiling_kbps = min(plan_kbps, station_kbps, household.pulse_kbps[direction])
+            share.ceiling_kbps = min(plan_kbps, station_kbps)
             if (terms := terms_of(share)) != household.terms[direction]:
                 household.terms[direction] = terms
                 self.classes[direction].update(household_classes(terms))
