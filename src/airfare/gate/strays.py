@@ -10,28 +10,31 @@ so suspects are screened first: by whether a ping to them meets the link's queue
 """
 
 import math
+from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from enum import Enum, auto
-from itertools import islice
+from itertools import islice, takewhile
 from statistics import stdev
 from typing import NamedTuple
 
 from airfare.gate.capacity import JITTER_TIMES, LEAST_KBPS, QUEUED_S
 from airfare.gate.delays import Delays, Round, Totals, Witness
 from airfare.gate.nodes import Household, Link, witnesses_behind
+from airfare.gate.shares import HEADROOM
 from airfare.gate.tree import Found, Tree
 
 PACKET_KBIT = 10  # of a train, with its headers
-TRAIN_S, OWN_TRAIN_S = 0.012, 0.05  # A train takes the link the first, and is at most the second of the suspect's use.
+TRAIN_S = 0.012  # that a train takes a link at most, beyond the probes' jitter
+SCREEN_USE_S, TEST_USE_S = 0.05, 0.15  # of the suspect's own use, at most, since its radio may be slow
 LEAST_TRAIN_S, MOST_PACKETS = 0.001, 128
 COVER = 2  # The queue that a test needs, in trains
-MOST_IN_LINE = 16  # suspects for one link in one step
+MOST_IN_LINE, LINE_S = 16, 1.0  # suspects for one link, and for how long they are chosen
 FRESH_S = 0.15  # for which a link counts as having the queue that its last round showed
 LATELY_S = 10.0  # for which suspects are still tried after that
 HIDDEN_S = 120.0  # likewise, if that queue may still be there
 APART_S = 0.25  # between the trains to one suspect, and between the tests on one link
-CALM_S = 3.0  # after a test, in which the link's jitter is overestimated
+TWINS = 30  # pairs of probes, from which their jitter is known
 ANSWERED_S = 1.0  # after which a trial is judged, beyond the delay of the link's queue
 SCREENS = 2  # A suspect goes on to the next stage, or is cleared, once its screenings lean one way by so many.
 LEAST_TESTS, MOST_TESTS = 6, 60
@@ -39,6 +42,7 @@ CROSSES, LEAST_SPREAD = 0.5, 0.3  # A score above the first suggests a stray. Th
 MOST_SCORE = 3  # either way, so that one hiccup decides nothing
 CONVICTS, ACQUITS = 14, -3  # logarithms of the odds that it is one
 FASTER = 1.25  # A test can make a queue in a link only if those before it are so many times as fast.
+FEW = 2  # households. A link that has no more may have been given only strays
 FIRST_REST_S, REST_GROWTH = 10.0, 4  # after a verdict, until the suspect is tried on that link again
 KEPT_S = 1800.0  # after the last evidence, since a link that is held to its rate shows no more
 
@@ -97,12 +101,20 @@ class _Inquiry:
     witness: Witness
     whole: Delays
     own: Delays
-    jitter_s: float = 0  # as of when no test had lately added to it
+    twins_s: deque[float] = field(default_factory=lambda: deque(maxlen=TWINS))  # between probes with no train between
     queued_at: float = -math.inf
     tried_at: float = -math.inf
     tested_at: float = -math.inf
     cases: dict[Household, _Case] = field(default_factory=dict)
-    line: list[Household] | None = None  # of the suspects to try in this step
+    line: list[Household] = field(default_factory=list)  # of the suspects to try next
+    lined_up_at: float = -math.inf
+
+    @property
+    def jitter_s(self) -> float:
+        return math.sqrt(sum(each**2 for each in self.twins_s) / max(len(self.twins_s), 1))
+
+    def is_awake(self, now: float, household: Household) -> bool:
+        return household not in self.cases or now >= self.cases[household].rests_until
 
     def is_open(self, now: float) -> bool:
         return now < self.queued_at + (HIDDEN_S if self.is_hidden else LATELY_S)
@@ -124,6 +136,7 @@ class _Trial(NamedTuple):
     train_s: float  # that the link would take at least for the suspect's train, if there is one
     nearer_train_s: float  # that the links before it would take
     is_test: bool
+    twin: Round  # just before the first
     first: Round
     covered: Round  # after the train to the witness, if there is one
     after: Round
@@ -144,8 +157,6 @@ class Strays:
             inquiry = self._inquiries.setdefault(link, _Inquiry(now, witness, finished.delays, own))
             inquiry.seen_at, inquiry.witness, inquiry.whole, inquiry.own = now, witness, finished.delays, own
             inquiry.queued_at = now if is_queued else inquiry.queued_at
-            if now > inquiry.tested_at + CALM_S:
-                inquiry.jitter_s = max(each.jitter_s for each in link.capacities)
 
     def step(self, now: float) -> list[tuple[str, ...]]:
         """Returns the households that must be placed again."""
@@ -162,7 +173,7 @@ class Strays:
         self._inquiries = {link: each for link, each in self._inquiries.items() if now < each.queued_at + KEPT_S}
         self._suspects = None
         for inquiry in self._inquiries.values():
-            inquiry.line = None
+            inquiry.line = [each for each in inquiry.line if each in self._tree.busy and inquiry.is_awake(now, each)]
         return moved
 
     def ask(self, now: float) -> Iterator[Probe]:
@@ -174,8 +185,8 @@ class Strays:
                 return
 
     def _next_suspect(self, now: float, link: Link, inquiry: _Inquiry) -> Household | None:
-        if inquiry.line is None:
-            inquiry.line = self._line_up(now, link, inquiry)
+        if now >= inquiry.lined_up_at + LINE_S:
+            inquiry.line, inquiry.lined_up_at = self._line_up(now, link, inquiry), now
         is_queued = _is_queued(link, inquiry.own)
         is_full = is_queued or inquiry.is_hidden or any(each.is_testing for each in link.capacities)
         can_test = is_queued or FASTER * link.capacities[0].kbps < _nearer_kbps(link)
@@ -186,55 +197,57 @@ class Strays:
             else:
                 is_due = is_queued if case.needs_pings(now, household) else is_full and now >= case.tried_at + APART_S
             if is_due:
-                inquiry.line.remove(household), inquiry.line.append(household)
+                inquiry.line.remove(household)
+                inquiry.line.insert(0 if case.is_likely else len(inquiry.line), household)
                 return household
         return None
 
     def _line_up(self, now: float, link: Link, inquiry: _Inquiry) -> list[Household]:
-        """The likeliest come first, and then the busiest."""
+        """The busiest, as far as they take enough of the link for their trains to be noticed there."""
         if self._suspects is None:
             troubled = {each for each in self._inquiries if _is_troubled(each)}
             suspects = (each for each in self._tree.busy if _is_a_suspect(now, each, troubled))
             self._suspects = sorted(suspects, key=lambda each: (-_use_kbps(each), each.number))
-            self._suspects_kbps = sum(each.shares[0].use_kbps for each in self._suspects)
-        cases = inquiry.cases = {each: case for each, case in inquiry.cases.items() if now < case.tried_at + KEPT_S}
-        awake = (each for each in self._suspects if each not in cases or now >= cases[each].rests_until)
-        line = islice(
-            (each for each in awake if _may_hold(now, link, each) and self._train_packets(link, each)), MOST_IN_LINE
-        )
-        return sorted(line, key=lambda each: -cases[each].pings - cases[each].signs if each in cases else 0)
+            self._suspects_kbps = HEADROOM * sum(each.shares[0].use_kbps for each in self._suspects)
+        inquiry.cases = {each: case for each, case in inquiry.cases.items() if now < case.tried_at + KEPT_S}
+        least_kbps = LEAST_TRAIN_S / SCREEN_USE_S * self._whole_kbps(link)
+        noticeable = takewhile(lambda each: _use_kbps(each) >= least_kbps, self._suspects)
+        possible = (each for each in noticeable if inquiry.is_awake(now, each) and _may_hold(now, link, each))
+        likely = [each for each in inquiry.line if each in inquiry.cases and inquiry.cases[each].is_likely]
+        return list(islice(dict.fromkeys([*likely, *islice(possible, MOST_IN_LINE)]), MOST_IN_LINE))
 
     def _try(self, now: float, household: Household, link: Link, inquiry: _Inquiry) -> Iterator[Probe]:
         case, witness = inquiry.cases.setdefault(household, _Case()), inquiry.witness
         case.tried_at = inquiry.tried_at = now
         inquiry.tested_at = now if case.is_likely else inquiry.tested_at
-        packets = self._train_packets(link, household) * (not case.needs_pings(now, household))
+        packets = self._train_packets(link, household, inquiry) * (not case.needs_pings(now, household))
         train_s, nearer_s = (packets * PACKET_KBIT / kbps for kbps in (self._whole_kbps(link), _nearer_kbps(link)))
-        case.spread = max(2 * inquiry.jitter_s / train_s, LEAST_SPREAD) if packets else case.spread
-        first, covered, after = (Round(Totals(now, 0, 0), 1) for _ in range(3))
-        yield Probe(witness, link, first)
+        case.spread = max(inquiry.jitter_s / train_s, LEAST_SPREAD) if packets else case.spread
+        twin, first, covered, after = (Round(Totals(now, 0, 0), 1) for _ in range(4))
+        yield from (Probe(witness, link, each) for each in ((twin, first) if packets else (first,)))
         if case.is_likely and _down_s(inquiry.own) < COVER * train_s and not inquiry.is_hidden:
-            yield from (Probe(witness, link, covered, COVER * packets), Probe(witness, link, covered))
+            yield from (_train(witness, link, covered, COVER * packets), Probe(witness, link, covered))
         else:
             covered = first
         if packets:
-            yield from (Probe(household.witness, household.link, after, packets), Probe(witness, link, after))
+            yield from (_train(household.witness, household.link, after, packets), Probe(witness, link, after))
         else:
             household.witness.ask(now)
             yield Probe(household.witness, household.link, after)
         due_at, nearer = now + inquiry.whole.round_trip_s + ANSWERED_S, inquiry.whole.beyond(inquiry.own)
-        rounds = first, covered, after
+        rounds = twin, first, covered, after
         self._trials.append(_Trial(due_at, household, link, case, nearer, train_s, nearer_s, case.is_likely, *rounds))
 
     def _whole_kbps(self, link: Link) -> float:
         """The most that it may be carrying, if all the suspects are behind it."""
         return min(link.capacities[0].most_kbps, link.capacities[0].kbps + self._suspects_kbps)
 
-    def _train_packets(self, link: Link, household: Household) -> int:
-        """There are none for a household that takes too little of the link to be noticed there."""
-        kbps = self._whole_kbps(link)
-        kbit = min(TRAIN_S * kbps, OWN_TRAIN_S * _use_kbps(household), MOST_PACKETS * PACKET_KBIT)
-        return math.ceil(kbit / PACKET_KBIT) if kbit >= LEAST_TRAIN_S * kbps else 0
+    def _train_packets(self, link: Link, household: Household, inquiry: _Inquiry) -> int:
+        seconds, use_s = TRAIN_S + inquiry.jitter_s, TEST_USE_S if inquiry.cases[household].is_likely else SCREEN_USE_S
+        filed = (each for each in household.link.way() if each.hop.is_stated or not each.parent)
+        kbps = min(self._whole_kbps(link), *(each.capacities[0].kbps for each in filed))
+        kbit = min(seconds * kbps, use_s * _use_kbps(household), MOST_PACKETS * PACKET_KBIT)
+        return math.ceil(kbit / PACKET_KBIT)
 
     def _judge(self, now: float, trial: _Trial) -> bool:
         """Returns whether the household must move."""
@@ -242,11 +255,15 @@ class Strays:
         found, key = self._tree.found, household.listed.prefixes
         if now < case.rests_until or key not in self._tree.households:
             return False
+        if trial.twin.answers and trial.first.answers and link in self._inquiries:
+            self._inquiries[link].twins_s.append(_wait_s(trial.twin.delays, trial.first.delays))
         _note_evidence(trial)
         if (verdict := case.verdict) is None:
             return False
         case.rests_until, case.rest_s = now + case.rest_s, min(REST_GROWTH * case.rest_s, KEPT_S / 2)
         case.pings, case.signs, case.tests, case.scores = 0, SCREENS * (verdict is _Verdict.BEHIND), 0, []
+        for witness in witnesses_behind(link) if verdict is _Verdict.BEHIND else ():
+            witness.recall_baseline()
         if link is household.link and key in found:
             if verdict is _Verdict.ELSEWHERE:
                 del found[key]
@@ -267,8 +284,13 @@ class Strays:
         for each in set(link.way()) - set(household.link.way()):
             for capacity, share in zip(each.capacities, household.shares, strict=True):
                 capacity.widen(share.use_kbps)
-        for witness in witnesses_behind(link):
-            witness.recall_baseline()
+
+
+def _train(witness: Witness, link: Link, asked: Round, packets: int) -> Probe:
+    """The classifier does not count it, so the links that should carry it would seem slower."""
+    for each in link.way():
+        each.meters[0].charged_kbit += packets * PACKET_KBIT
+    return Probe(witness, link, asked, packets)
 
 
 def _note_evidence(trial: _Trial) -> None:
@@ -330,7 +352,7 @@ def _is_a_suspect(now: float, household: Household, troubled: set[Link]) -> bool
 
 
 def _may_hold(now: float, link: Link, household: Household) -> bool:
-    """Links that share a channel have one queue anyway. Of two that seem to be one, the smaller is the mistake."""
+    """Links that share a channel have one queue anyway."""
     own = household.link
     if link in own.way():
         return household.is_stray and link is own
@@ -338,8 +360,15 @@ def _may_hold(now: float, link: Link, household: Household) -> bool:
     if link.entrance is not own.entrance or channels & {each.hop.channel for each in link.way()}:
         return False
     shares_its_queue = household.is_stray or (_is_probed(now, household) and household.station is None)
-    return not shares_its_queue or own in link.way() or _size(link) > _size(own)
+    return not shares_its_queue or own in link.way() or _standing(link) > _standing(own)
 
 
-def _size(link: Link) -> tuple[int, int]:
-    return sum(not home.is_stray for each in link.descendants() for home in each.households), link.number
+def _standing(link: Link) -> tuple[bool, bool, float]:
+    """Of two links that seem to be one, the households of the lower move to the higher.
+
+    One with very few households is the likelier mistake. Otherwise the busier households move, since their trains are
+    longer, and the rest follow the first.
+    """
+    homes = [home for each in link.descendants() for home in each.households]
+    filed = [home for home in homes if not home.is_stray]
+    return len(filed) > FEW, len(filed) < len(homes), -max(map(_use_kbps, filed), default=0)
