@@ -32,6 +32,11 @@ def list_households(rooftop, text):
         rooftop.relay.send_signal(signal.SIGHUP)
 
 
+def start_the_gate(rooftop):
+    rooftop.start_gate()
+    wait(lambda: "sharing among" in (rooftop.folder / "gate.log").read_text(), "the gate to start")
+
+
 def village(roofs, text, has_gate, numbers=(7, 8)):
     """Returns a function for each household at b, which starts a download from the gateway a."""
     roofs.wire("a", "b", "mbps = 20")
@@ -41,8 +46,7 @@ def village(roofs, text, has_gate, numbers=(7, 8)):
     roofs["a"].configure("[gate]" * has_gate)
     roofs.start()
     if has_gate:
-        roofs["a"].start_gate()
-        wait(lambda: "sharing among" in (roofs["a"].folder / "gate.log").read_text(), "the gate to start")
+        start_the_gate(roofs["a"])
     return [lambda end=end: download(roofs, roofs["a"].namespace, *end) for end in ends]
 
 
@@ -90,7 +94,7 @@ def test_weights_hold_at_a_later_hop_by_its_price_or_by_that_relays_own_file(roo
     roofs["a"].configure("[gate]" * has_gate)
     roofs.start()
     if has_gate:
-        roofs["a"].start_gate()
+        start_the_gate(roofs["a"])
 
     async def story(_):
         ports = (443,) if has_gate else (443, 444)  # A lone connection can idle while it repairs a loss.
