@@ -7,7 +7,6 @@ The class travels to the gate's queue in the packet's `tc_index`, which leaves i
 """
 
 import socket
-import sys
 from collections.abc import Iterator, Set
 from contextlib import suppress
 from ipaddress import IPv6Address, ip_network
@@ -47,7 +46,8 @@ STRANGERS = 256  # that can be noted between two readings. Any others are noted 
 R0, R1, R2, R3, R4, R5, PACKET, HOUSEHOLD, CLASS, RECORD, STACK = Register
 _LENGTH, _PROTOCOL, _HAS_VLAN_TAG, _PRIORITY, _ARRIVED_BY, _TC_INDEX = 0, 16, 20, 32, 36, 44  # in `struct __sk_buff`
 _SOCKET = 168  # likewise. A packet that is forwarded has none
-_INDEX, _PORTS, _TRANSPORT, _MARK, _HEADER, _KEY = -4, -8, -12, -16, -64, -88  # on the stack
+# On the stack. Without CAP_PERFMON, Linux 6.1 refuses a second short store to eight bytes that one has begun.
+_INDEX, _PORTS, _TRANSPORT, _MARK, _HEADER, _KEY = -4, -12, -20, -28, -80, -100
 _ADDRESS = _KEY + 4
 _MAPPED = bytes(10) + b"\xff\xff"  # before an IPv4 address
 _TICK_BITS, _GRACE_TICKS, _TICKS_BETWEEN_GRACES = 28, 8, 112  # A tick is 0.27 s, so those are 2 s and 30 s.
@@ -309,13 +309,13 @@ def _read_headers(direction: Direction) -> Program:
     return [
         load(R1, 4, PACKET, _HAS_VLAN_TAG),  # A VLAN's packets are picked out on the VLAN's own interface.
         jump_if(R1, "!=", 0, "pass"),
-        *(store(8, STACK, at, 0) for at in range(_KEY, 0, 8)),  # The verifier wants all of it written first.
+        *(store(8, STACK, at, 0) for at in range(_KEY - 4, 0, 8)),  # The verifier wants all of it written first.
         store(4, STACK, _KEY, 128),
         load(R1, 4, PACKET, _PROTOCOL),
         jump_if(R1, "==", socket.htons(0x86DD), "ipv6"),
         jump_if(R1, "!=", socket.htons(0x0800), "pass"),
         *read_ip_header(PACKET, 24, _HEADER, "pass"),
-        *(store(4, STACK, _ADDRESS + at, _word(_MAPPED[at : at + 4])) for at in (0, 4, 8)),
+        store(2, STACK, _ADDRESS + 10, -1),  # as in `_MAPPED`
         *copy(4, to_v4, _ADDRESS + 12),
         *copy(1, 9, _TRANSPORT),
         *copy(4, 20, _PORTS),
@@ -324,7 +324,7 @@ def _read_headers(direction: Direction) -> Program:
         jump("read"),
         "ipv6",
         *read_ip_header(PACKET, 44, _HEADER, "pass"),
-        *(each for at in (0, 4, 8, 12) for each in copy(4, to_v6 + at, _ADDRESS + at)),
+        *_copy_ipv6_address(to_v6),
         *copy(1, 6, _TRANSPORT),
         *copy(4, 40, _PORTS),
         load(R2, 1, STACK, _HEADER),
@@ -341,19 +341,21 @@ def _read_headers(direction: Direction) -> Program:
 def _read_far_end(direction: Direction) -> Program:
     """Puts the packet's other address in the key, in place of the household's."""
     at_v4, at_v6 = (12, 8) if direction is Direction.DOWN else (16, 24)
-
-    def copy(offset: int, to: int) -> Program:
-        return [load(R1, 4, STACK, _HEADER + offset), store(4, STACK, _ADDRESS + to, R1)]
-
     return [
         load(R1, 4, PACKET, _PROTOCOL),
         jump_if(R1, "==", socket.htons(0x86DD), "far ipv6"),
-        *copy(at_v4, 12),
+        load(R1, 4, STACK, _HEADER + at_v4),
+        store(4, STACK, _ADDRESS + 12, R1),
         jump("far end read"),
         "far ipv6",
-        *(each for at in (0, 4, 8, 12) for each in copy(at_v6 + at, at)),
+        *_copy_ipv6_address(at_v6),
         "far end read",
     ]
+
+
+def _copy_ipv6_address(offset: int) -> Program:
+    halves = ((load(R1, 8, STACK, _HEADER + offset + at), store(8, STACK, _ADDRESS + at, R1)) for at in (0, 8))
+    return [each for half in halves for each in half]
 
 
 def _pass_probes(direction: Direction) -> Program:
@@ -423,10 +425,6 @@ def _if_more_of_the_same() -> Program:
         jump_if(R0, "<", R2, "household offered"),
         "pause",
     ]
-
-
-def _word(four_bytes: bytes) -> int:
-    return int.from_bytes(four_bytes, sys.byteorder, signed=True)
 
 
 def _key(prefix: str) -> tuple[bytes, int]:
