@@ -63,10 +63,11 @@ The two that gave way were the lowest ranks that would free that much, so we sus
 
 | the judge demanded | the documents say | it now allows |
 | --- | --- | --- |
-| A stream whose first grant is `preempted` has its full rank. | A stream ranks last until its steward has heard of its admission. The judge allowed that only once the stream had been `active`. | That first grant, and only if the stream does not fit beside all the others. |
+| A stream whose first grant is `preempted` has its full rank. | A stream ranks last until its steward has heard of its admission. The judge allowed that only once the stream had been `active`. | That first grant, if the stream does not fit beside all the others and its home has not restarted. |
 | No dip before a start that has waited for ten minutes. | Every design makes room before the first packet, as [a review found](which-wrong-answers-no-design-avoids.md#findings-that-hold). | The last 3 s before the answer to a start that has waited for 600 s. |
 | A listing within 615 s of a restart on a lost disk. | Ten minutes with a live neighbour. | 615 s with a live neighbour. |
 | An answer from any home that has a live neighbour. | A new neighbour saves starts only once another has saved its arrival. | A wait, if no live neighbour's link ever worked before the last of the others died. |
 | A route for every admitted start. | A home reads its routes every 0.1 s. | The load is judged on a route that was withdrawn within that time. |
 
+All five make the judge looser, so fresh seeds are counted under both judges.
 For the first, the home could hold back its `ok` until the steward has ruled again. That would only hide the same second without video from the judge, so we did not build it.

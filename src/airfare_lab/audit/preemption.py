@@ -6,7 +6,7 @@ or a new link or conflict in its groups, a new route for it or for a stream abov
 the lapse of its seat. A stream above it that is shut out, because it does not fit even at the best, is no excuse.
 A stream ranks last until news of its admission, or of its move, can have reached its stewards. So for a round trip and
 a second after it begins to send on a path, every other stream counts as above it. So it does if its very first grant
-says `preempted`.
+says `preempted`, unless its home has restarted since it asked.
 
 `resume` is broken if a stream has been preempted for 10 s on a whole and unchanged route, although at the worst in that
 time its base layer and those of the active streams that outrank it load its groups to 0.945 or less.
@@ -25,6 +25,7 @@ from airfare_lab.audit.grants import RESUME_S, could_run
 from airfare_lab.audit.run import CEILING, ROUNDING, Breach, Run
 from airfare_lab.audit.signal import INSTANT_S, Signal, Span
 from airfare_lab.audit.streams import History
+from airfare_lab.scenario import Restart
 
 CAUSE_S = 15.0  # a stream's own groups must have changed within this time before it is preempted
 SHUT_OUT_S = 10.0  # a stream that has had no room for this long is no excuse for preempting another
@@ -72,12 +73,18 @@ class Preemptions:
     def _is_newcomer(self, stream: History, t: float) -> bool:
         """Whether its steward may not yet have known that it was admitted to its present path."""
         rates = [rate for rate in stream.rates if rate.state is State.ACTIVE and rate.t <= t]
-        if not rates:
-            return t == stream.admitted  # Its first grant is a ruling that was made while it was still a start.
+        if not rates:  # Its first grant can be a ruling that was made while it was still a start.
+            return t == stream.admitted and not self._was_interrupted(stream)
         path, control = rates[-1].path, self._run.air.scenario.control
         began_at = min(rate.t for rate in takewhile(lambda rate: rate.path == path, reversed(rates)))
         hop_s = (control.hop_delay_ms + control.jitter_ms) / 1000
         return t <= began_at + 2 * (len(path or ()) - 1) * hop_s + STEWARD_TRIP_S
+
+    def _was_interrupted(self, stream: History) -> bool:
+        """Whether its home restarted before the first grant. A saved start then comes back at its rank."""
+        home, asked_at = stream.start.home, stream.opening.sent
+        restarts = (t for t, fault in self._run.air.faults if isinstance(fault, Restart) and fault.relay == home)
+        return any(asked_at <= t <= stream.admitted for t in restarts)
 
     def _above(self, stream: History, t: float, ranks_are_known: bool = True) -> list[History]:
         last_active = _last_active(stream, t)

@@ -110,7 +110,7 @@ class Quorums:
         live = {name for name, link in self._links.items() if link.ever(begin, end)}
         dead = [name for name, link in self._links.items() if name not in live and link.ever(-WARM_UP_S, end)]
         deaths = [self._died_at(name, end) for name in dead]
-        return bool(deaths) and not any(self._links[name].ever(-WARM_UP_S, max(deaths)) for name in live)
+        return bool(live and deaths) and not any(self._links[name].ever(-WARM_UP_S, max(deaths)) for name in live)
 
     def _has_missed_one(self, enrolled_since: float, boot: float, end: float) -> bool:
         roster = (link for link in self._links.values() if link.ever(enrolled_since, boot))

@@ -52,6 +52,18 @@ def test_a_stream_ranks_last_in_its_very_first_grant(story, first, mbps, broken)
     assert ("preemption" in story.broken()) == broken
 
 
+def test_a_start_that_a_crash_has_interrupted_has_its_rank_in_its_first_grant(story):
+    story.link("ab", (10, 0.9))
+    story.start(1, "humble", "ba")
+    story.start(9, "grand", "ab", priority=5, wait=3)
+    story.bounce("a", crash=9.5, restart=9.6)
+    story.lines = [
+        line for line in story.lines if not (isinstance(line, Rate) and line.stream == "grand" and line.t > 9)
+    ]
+    story.tell(12, "grand", State.PREEMPTED)
+    assert "preemption" in story.broken()
+
+
 def test_no_start_may_evict(story):
     story.link("ab", mbps=0.9)
     story.start(1, "humble", "ab")
