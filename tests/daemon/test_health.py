@@ -32,6 +32,7 @@ def test_a_home_is_healthy_after_a_restart_that_follows_a_long_outage_of_its_rep
 def test_a_gateway_with_no_neighbour_is_healthy_while_it_serves_a_tail():
     assert trouble_of(ALONE) is None
     assert "short of processor" in trouble_of(replace(ALONE, short_of_processor=True))
+    assert "more than 12 streams" in trouble_of(replace(ALONE, most_streams=12, takes_starts=False))
     assert "no neighbour" in trouble_of(replace(ALONE, radio=RadioStatus()))
     assert "no neighbour" in trouble_of(replace(ALONE, ready=False))
     assert "one_disk" in trouble_of(replace(ALONE, needs_a_second_disk=True))

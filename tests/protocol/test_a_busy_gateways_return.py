@@ -15,7 +15,8 @@ def restarted_gateway(streams, event_s):
     starts = [start(n / 100, "g" + "ABC"[n % 3], f"s{n}") for n in range(streams)]
     faults = Crash(6, "g"), Restart(BACK_AT, "g", "kept")
     scenario = mesh(trunks + villages, *starts, *faults, duration_s=60, control=Control(20, 10))
-    return Simulation(scenario, Hazards(processors=(SlowProcessor("g", BACK_AT, RELIEVED_AT, event_s),)))
+    busy = SlowProcessor("g", BACK_AT, RELIEVED_AT, event_s, is_measured=False)  # It stands for far more streams.
+    return Simulation(scenario, Hazards(processors=(busy,)))
 
 
 def stewards(simulation):

@@ -26,9 +26,12 @@ TINY = ((10, 50.0), (20, 60.0))
 
 
 def crowded_villages(event_s, until_s, seed=1):
-    """Sixty relays, and sixty starts within seconds. A server takes about 0.16 ms for an event."""
+    """Sixty relays, and sixty starts within seconds. A server takes about 0.16 ms for an event.
+
+    The relays do not know how slow they are, or they would refuse most of the starts.
+    """
     scenario = generate("thousand", seed=seed, relays=60, streams=60, duration_s=30, channels=8)
-    slow = tuple(SlowProcessor(site.id, begin=0, end=until_s, event_s=event_s) for site in scenario.relays)
+    slow = tuple(SlowProcessor(site.id, 0, until_s, event_s, is_measured=False) for site in scenario.relays)
     return Simulation(scenario, Hazards(processors=slow))
 
 
@@ -131,7 +134,7 @@ def test_a_flood_of_starts_across_a_slow_relay_stalls_none_of_the_streams_that_r
 
 def test_a_run_that_counts_calls_does_not_depend_on_the_runs_before_it(monkeypatch):
     scenario = mesh(["ab"], start(0, "ab", ladder="new"), duration_s=3, ladders={"new": ((123, 45.0),)})
-    hazards = Hazards(processors=(SlowProcessor("a", call_s=1e-4),))
+    hazards = Hazards(processors=(SlowProcessor("a", call_s=1e-4, is_measured=False),))
     first = Simulation(scenario, hazards).finish()
     gc.callbacks.append(lambda *_: None)  # as Hypothesis leaves one
     monkeypatch.setattr("airfare_lab.simulator.shard.COLLECT_AFTER", 20)
@@ -298,7 +301,7 @@ def with_long_steps(step_s, *events, until_s=40, duration_s=40):
     """
     starts = [start(0, "ac", f"s{n}", "tiny") for n in range(40)]
     scenario = mesh(["ab", "bc"], *starts, *events, duration_s=duration_s, ladders={"tiny": TINY})
-    slow = SlowProcessor("b", begin=10, end=until_s, event_s=step_s / 10, longest_s=step_s)
+    slow = SlowProcessor("b", begin=10, end=until_s, event_s=step_s / 10, longest_s=step_s, is_measured=False)
     return Simulation(scenario, Hazards(processors=(slow,)))
 
 

@@ -245,8 +245,11 @@ def _readiness(config: Config, status: RelayStatus) -> Iterator[Finding]:
     if status.salvaged:
         fact = f"a returning neighbour had changes that it lacked, and has applied: {', '.join(status.salvaged)}"
         yield Finding(Level.WARN, "relay", fact, "Check whether this disk and a neighbour's have lost writes.")
+    mend = "Stop other work on this machine, or use a faster one."
+    if status.most_streams is not None:
+        fact = f"its processor is slow, so it refuses starts once {status.most_streams:,} streams cross it"
+        yield Finding(Level.WARN, "relay", fact, mend)
     if status.short_of_processor:
-        mend = "Stop other work on this machine, or use a faster one."
         yield Finding(Level.WARN, "relay", "it is short of processor time, and reacts more slowly", mend)
 
 

@@ -3,6 +3,7 @@
 from airfare.model.status import RelayStatus
 
 SHORT_OF_PROCESSOR = "short of processor time, so its streams run on, but starts and raises wait"
+TOO_SLOW = "its processor is too slow to cut more than {} streams in time, so it refuses further starts"
 ONE_DISK = "it has no neighbour and no second_data_dir, so it takes no start, cap or stop unless one_disk is set"
 
 
@@ -27,6 +28,8 @@ def trouble_of(status: RelayStatus) -> str | None:
         return "some streams wait for a neighbour that may know of a later stop or cap"
     if status.unread:
         return unheard(status)
+    if not status.takes_starts:
+        return TOO_SLOW.format(status.most_streams)
     return SHORT_OF_PROCESSOR if status.short_of_processor else None
 
 

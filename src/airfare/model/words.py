@@ -107,6 +107,8 @@ def cause_words(cause: Cause) -> str:
         return f"relay {cause.relay} has no route to the destination ({NO_ROUTE_ADVICE})"
     if cause.why is Why.RESTARTED and not cause.relay:
         return "it waited through a long outage of its home, which cannot tell whether it was stopped"
+    if cause.why is Why.TOO_MANY and cause.relay:
+        return f"relay {cause.relay} has as many streams as its slow processor can cut in time"
     words = f"{WHYS[cause.why]} at {hop_words(cause)}" if cause.relay else WHYS[cause.why]
     return f"{words}, in {group_words(cause.group)}" if cause.group else words
 

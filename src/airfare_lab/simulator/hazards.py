@@ -51,6 +51,8 @@ class SlowProcessor(Struct, frozen=True):
     event_s: float = 0.0
     call_s: float = 0.0
     longest_s: float = math.inf  # the most that is charged for one poll, with the inputs before it
+    # False hides it from the relay's readings of its speed, which tests the margin beyond the limit that they set.
+    is_measured: bool = True
 
 
 class Habits(Struct, frozen=True):

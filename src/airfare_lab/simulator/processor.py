@@ -10,6 +10,7 @@ from airfare_lab.simulator.hazards import SlowProcessor
 
 _Arguments = TypeVarTuple("_Arguments")
 _Result = TypeVar("_Result")
+_SAMPLE_S, _SAMPLE_EVENTS, _SAMPLE_CALLS = 0.008, 50, 16_000  # a server's time for so many events, or so many calls
 _ONCE_IN_A_PROCESS = frozenset({"__subclasscheck__", "__subclasshook__", "_check_methods"})  # Python caches these
 
 
@@ -62,6 +63,12 @@ class Processor:
         seconds = sum(min(events * each.event_s + calls * each.call_s, each.longest_s) for each in lasting)
         sys.setprofile(profiler)
         return seconds
+
+    def speed(self, now: float) -> float:
+        """Returns its share of a server's core, by what it would charge for one sample of work."""
+        lasting = (each for each in self.hazards if each.is_measured and each.begin <= now < each.end)
+        costs = (min(_SAMPLE_EVENTS * each.event_s + _SAMPLE_CALLS * each.call_s, each.longest_s) for each in lasting)
+        return _SAMPLE_S / max(sum(costs), _SAMPLE_S)
 
     def _count_call(self, frame: FrameType, event: str, argument: object) -> None:
         """Python reports each turn of a generator as a call, so a search through a table counts by its length."""

@@ -77,7 +77,7 @@ class Report(msgspec.Struct, frozen=True):
             message = ""
         if status is Status.PREEMPTED and household.reservation.status is Status.ACTIVE:
             message = OTHER_SCREENS
-        if status is Status.REFUSED and not (cause and cause.why in (Why.FULL, Why.BUSY)):
+        if status is Status.REFUSED and not (cause and cause.why in (Why.FULL, Why.BUSY, Why.TOO_MANY)):
             message = NO_PATH if cause else NO_RELAY
         if status in (Status.STARTING, Status.STALLED) and household.reservation.relay_is_in_trouble:
             message = NO_RELAY

@@ -23,7 +23,8 @@ def test_a_busy_hub_is_its_villages_steward_before_the_gateways_streams_resume(g
     back_at = dict.fromkeys(ROOFS, 9) | {"h": HUB_BACK_AT, "g": gateway_back_at}
     power_cut = [event for name, t in back_at.items() for event in (Crash(5, name), Restart(t, name, "kept"))]
     scenario = mesh(links, *films, *uploads, *power_cut, control=Control(20, 10), duration_s=20, fences=True)
-    simulation = Simulation(scenario, Hazards(processors=(SlowProcessor("h", begin=9, event_s=0.008),)))
+    busy = SlowProcessor("h", begin=9, event_s=0.008, is_measured=False)  # It stands for a hub with far more streams.
+    simulation = Simulation(scenario, Hazards(processors=(busy,)))
     simulation.run_until(gateway_back_at)
     while all(simulation.grant(film.stream).state is State.STALLED for film in films):
         simulation.run_until(simulation.now + 0.1)

@@ -115,7 +115,7 @@ class Flow:
         self.own_block = CLEAR  # likewise
         self.awaits_next_hop = False  # whether its last step found the next hop late
         self.awaits_visited_zones = ask.wish.standing is Standing.APPLYING  # even for its base layer
-        self.turned_away = False  # whether this relay's table of flows had no room for it
+        self.turned_away: Why | None = None  # if this relay's table of flows or its processor had no room for it
         self.is_known_broken = False  # whether there is evidence that it cannot go on from here
         self.moved = False  # whether the routing daemon has since chosen another next hop
         self._has_all_stamps = False
@@ -382,6 +382,8 @@ class Flow:
 
     def _break(self) -> Block:
         """Without evidence, a start is told to ask again. Only the relay before a break can have any."""
+        if self.turned_away is Why.TOO_MANY:
+            return Block(Obstacle.BROKEN, Cause(Why.TOO_MANY, self.relay))
         is_busy = self.turned_away or (not self.is_known_broken and self.ask.wish.standing is Standing.APPLYING)
         why = Why.BUSY if is_busy else Why.UNREACHABLE
         return Block(Obstacle.BROKEN, Cause(why, self.relay, self.next_hop, dead_end=self.dead_end))

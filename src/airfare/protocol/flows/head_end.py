@@ -241,5 +241,7 @@ class HeadEnd:
                 self._judge_delay(report)
         if urgency >= Urgency.URGENT:
             self._wake.hurry()
+            if self.offer and self.offer.obstacle is Obstacle.PREEMPTED and self.confirmed:
+                self._peers.clock.stops[self._wake] = None
         else:
             self._wake.within(0)

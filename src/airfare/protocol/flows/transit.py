@@ -19,7 +19,7 @@ from functools import partial
 from itertools import count
 from typing import Protocol, TypeAlias
 
-from airfare.model.stream import MAX_HOPS, DeadEnd
+from airfare.model.stream import MAX_HOPS, DeadEnd, Why
 from airfare.protocol.clock import Alarm, VitalAlarm
 from airfare.protocol.constants import SEAT_S
 from airfare.protocol.flows.constants import FLOWS_PER_STREAM, LONGEST_DROP_S, MAX_FLOWS, UNHEARD_BREAK_S
@@ -98,6 +98,8 @@ class Transit:
         self._beaconing: frozenset[str] = frozenset()  # as in `ports.Survey`
         self.next_serial = count(1).__next__
         self.max_hops = MAX_HOPS
+        self.most_streams = math.inf  # that the relay's processor can cut in time
+        self._refused: set[Flow] = set()  # the starts beyond that number, which cost little
         self._next_hop, self._outputs, self._clock = next_hop, outputs, peers.clock
         self._flows: dict[Flow, Wiring] = {}
         self._to_update = Worklist(peers.clock, self.update, vital=True)
@@ -118,6 +120,10 @@ class Transit:
         return len(self._flows)
 
     @property
+    def takes_starts(self) -> bool:
+        return len(self._flows) - len(self._refused) < self.most_streams
+
+    @property
     def carries_streams(self) -> bool:
         return any(flow.wish.standing is Standing.ADMITTED for flow in self._flows)
 
@@ -130,8 +136,13 @@ class Transit:
         way = next_hop_of(opened, self.peers.name, self._next_hop, self.max_hops)
         flow = Flow(self.peers.name, way.next_hop, opened, ask, sender)
         flow.dead_end, flow.beyond, flow.is_unconfirmed = way.dead_end, way.beyond, way.is_unconfirmed
+        is_full = self.most_streams < math.inf and sender and not self.takes_starts  # A home has asked beforehand.
         self._flows[flow] = wiring = Wiring(upstream)
-        self._join_link(flow, wiring)
+        if is_full and ask.wish.standing is Standing.APPLYING and flow.terms.may_be_turned_down:
+            flow.turned_away, flow.is_last_relay = Why.TOO_MANY, False
+            self._refused.add(flow)
+        else:
+            self._join_link(flow, wiring)
         self.tally.on_changed(flow)
         self.listener.on_opened(flow)
         self.update(flow)
@@ -142,6 +153,7 @@ class Transit:
 
     def close(self, flow: Flow) -> None:
         self._to_update.discard(flow)
+        self._refused.discard(flow)
         wiring = self._flows.pop(flow)
         self._output_thinning(flow, wiring, None)
         self._pass_on_pulses(flow, wiring, None)
@@ -157,6 +169,8 @@ class Transit:
     def ask(self, flow: Flow, ask: Ask) -> None:
         """Applies a new ask from the hop upstream, or from the home."""
         flow.ask = ask
+        if flow.turned_away is Why.TOO_MANY and ask.wish.standing is Standing.ADMITTED:
+            flow.moved = True  # It was admitted on an offer from before our restart, so its home must open it anew.
         self.update(flow)
 
     def on_restamped(self, flows: Iterable[Flow]) -> None:
@@ -457,7 +471,7 @@ class Transit:
             return
         is_start_from_another_home = flow.wish.standing is Standing.APPLYING and flow.opened.path
         if len(self._flows) > (MAX_FLOWS if is_start_from_another_home else FLOWS_PER_STREAM * MAX_FLOWS):
-            flow.turned_away = True
+            flow.turned_away = Why.BUSY
             return
         flow.target, flow.channel = peer, peer.link.channel
         if not flow.terms.borrows and peer.link.step_share is not None:

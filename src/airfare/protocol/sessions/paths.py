@@ -39,6 +39,10 @@ class Paths:
         self.peers, self._pulses = transit.peers, transit.pulses
         self._transit, self._policy, self._next_serial = transit, policy, next_serial
 
+    @property
+    def takes_starts(self) -> bool:
+        return self._transit.takes_starts
+
     def open(self, terms: Terms, standing: Standing, wake: Alarm) -> HeadEnd:
         return HeadEnd(self._transit, terms, standing, self._policy, wake)
 

@@ -40,6 +40,7 @@ class Host(Protocol):
     courier: Courier
     debts: Debts
     seniority: Seniority
+    is_too_slow: bool  # for a steward's work
 
     def take_office(self, channel: int, seniority: Seniority) -> Zone: ...
 
@@ -265,7 +266,7 @@ class Channel:
         is_outranked = best is not None and (
             best.seniority > office.seniority if office else not _is_far_senior(self._host.seniority, best.seniority)
         )
-        if office and (is_outranked or not office.route):
+        if office and (is_outranked or not office.route or (self._host.is_too_slow and self._must_resign(office))):
             self._host.leave_office(office)
             self._office = None
         self._eligible_since = math.inf if is_outranked else min(self._eligible_since, self._clock.now)
@@ -288,6 +289,10 @@ class Channel:
         """
         office, may_stay = self._office, self._clock.now < self._stands_in_until + c.LONGEST_STAY_S
         return may_stay and office is not None and office.route is not None and self._host.has_waiting_streams(office)
+
+    def _must_resign(self, office: Zone) -> bool:
+        """Whether a slow relay took office before it was. Past its limit it stays, or claiming anew would swamp it."""
+        return office.seniority[0] > 0 and len(self._transit) <= self._transit.most_streams
 
     def _stand_ins_seniority(self) -> Seniority:
         """A stand-in outranks no steward, since that one would lose its office, and its books with it."""
