@@ -15,6 +15,8 @@ from tests.daemon.test_power_cut import NEWS, home_with_a_replica
 @pytest.fixture
 def statistics(tmp_path, monkeypatch):
     monkeypatch.setattr(speedometer, "SCHEDULER_STATISTICS", tmp_path / "schedstat")
+    monkeypatch.setattr(speedometer, "OWN_GROUPS", tmp_path / "cgroup")
+    monkeypatch.setattr(speedometer, "CONTROL_GROUPS", tmp_path)
     return tmp_path / "schedstat"
 
 
@@ -35,6 +37,20 @@ def test_only_the_waiting_since_the_last_reading_lowers_the_share(statistics, mo
         statistics.write_text(f"123456 {waited_s * 10**9} 78\n")
         shares.append(meter.read(now))
     assert shares == pytest.approx([1 / 2, 1 / 10, 1 / 2])
+
+
+def test_a_processor_that_speeds_up_after_20_ms_of_work_counts_at_its_higher_speed(statistics, monkeypatch):
+    take_times(monkeypatch, *[15 * SERVER_S] * 45, 6 * SERVER_S)
+    assert Speedometer().read(100) == pytest.approx(1 / 6)
+
+
+def test_an_idle_relay_knows_the_least_quota_of_its_control_groups(tmp_path, statistics, monkeypatch):
+    take_times(monkeypatch, SERVER_S)
+    (tmp_path / "cgroup").write_text("0::/system.slice/airfare.service\n")
+    (tmp_path / "system.slice/airfare.service").mkdir(parents=True)
+    (tmp_path / "system.slice/airfare.service/cpu.max").write_text("max 100000\n")
+    (tmp_path / "system.slice/cpu.max").write_text("5000 100000\n")
+    assert Speedometer().read(100) == pytest.approx(1 / 20)
 
 
 def test_a_real_reading_is_a_share():

@@ -22,7 +22,7 @@ from airfare_lab.policies import WithoutSearch
 from airfare_lab.scenario import Cap, Control, Crash, Restart, Stop
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Hazards, SlowProcessor
-from tests.protocol.meshes import ask, kept_promises, link, mesh, start
+from tests.protocol.meshes import ask, kept_promises, link, mesh, replies, start
 from tests.protocol.still_meshes import (
     USUAL,
     among_too_many_streams_for_a_pool,
@@ -167,6 +167,16 @@ def test_stewards_on_a_sixtieth_of_a_core_reach_the_optimum_among_eight_zones_wi
 def test_stewards_on_a_two_hundredth_of_a_core_reach_the_optimum_among_eight_zones_with_fine_ladders():
     for call_s in 0.9e-4, 1e-4, 1.1e-4:
         assert lowest_share_on_slow_processors(replace(still_mesh(250), duration_s=62), call_s) > 0.95
+
+
+@pytest.mark.slow
+@pytest.mark.usefixtures("unshared_results")
+def test_the_slowest_relays_that_take_streams_reach_the_optimum_of_those_among_eight_zones_with_fine_ladders():
+    scenario = still_mesh(250)
+    slow = tuple(SlowProcessor(site.id, call_s=1.6e-5) for site in scenario.relays)
+    lines = Simulation(scenario, Hazards(processors=slow)).finish()
+    assert sum(line.result == "ok" for line in replies(lines)) >= 12
+    assert Utility(Run(scenario, lines), cores=1).calm_share() > 0.95
 
 
 @pytest.mark.slow

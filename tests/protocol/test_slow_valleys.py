@@ -38,7 +38,7 @@ def valley(seed, event_s, slow_from):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("seed", [10, 15, 8])
-@pytest.mark.parametrize("slowness", [13, 20, 32, 60])
+@pytest.mark.parametrize("slowness", [13, 20, 32])
 def test_slow_relays_take_only_the_streams_that_they_can_preempt_within_2_s(slowness, seed):
     scenario, lines = valley(seed, slowness * 0.00016, slow_from=-math.inf)
     assert check(scenario, lines).keys() <= {"refusal", "answer"}

@@ -37,8 +37,8 @@ def results(lines):
     return [reply.result for reply in replies(lines)]
 
 
-def test_a_small_board_has_no_limit_and_a_processor_under_a_sixtieth_of_a_core_takes_nothing():
-    assert (most_streams_at(1 / 6), most_streams_at(1 / 60), most_streams_at(1 / 61)) == (math.inf, 4, 0)
+def test_a_small_board_has_no_limit_and_a_processor_under_a_thirty_second_of_a_core_takes_nothing():
+    assert (most_streams_at(1 / 6), most_streams_at(1 / 32), most_streams_at(1 / 33)) == (math.inf, 12, 0)
 
 
 @pytest.mark.slow
@@ -60,19 +60,19 @@ def test_the_streams_that_a_slow_relay_admits_keep_every_promise_in_a_deep_fade(
 
 @pytest.mark.parametrize("slow", "abc")
 def test_a_refusal_names_the_slow_relay_and_comes_within_3_s(slow):
-    simulation = Simulation(chain(4), slowed(slow, 60))
+    simulation = Simulation(chain(12), slowed(slow, 32))
     simulation.run_until(8)
-    reply = ask(simulation, "a", Start(Stream("fifth", "c.lan", FINE, 0)))
+    reply = ask(simulation, "a", Start(Stream("extra", "c.lan", FINE, 0)))
     assert (reply.result, reply.cause) == (Result.REFUSED, Cause(Why.TOO_MANY, slow))
     assert simulation.now < 8 + (0.2 if slow == "a" else 3)
     status = simulation.relay(slow).status()
-    assert (status.most_streams, status.takes_starts) == (4, False)
+    assert (status.most_streams, status.takes_starts) == (12, False)
 
 
 @pytest.mark.parametrize("slow", "abc")
 def test_a_stop_makes_room_for_another_start(slow):
-    scenario = chain(6, Stop(8, "s0"), start(10, "ac", "next", "fine"), duration_s=15)
-    assert results(Simulation(scenario, slowed(slow, 60)).finish())[-2:] == [Result.OK, Result.OK]
+    scenario = chain(14, Stop(8, "s0"), start(10, "ac", "next", "fine"), duration_s=15)
+    assert results(Simulation(scenario, slowed(slow, 32)).finish())[-2:] == [Result.OK, Result.OK]
 
 
 def test_a_spell_of_14_s_on_a_slow_processor_refuses_nothing():
