@@ -10,7 +10,7 @@ from collections import deque
 from airfare.protocol.constants import SPEED_GAP_S, SPEED_READINGS
 
 # For each least share of a server's core, the most streams that may begin at a relay, cross it or end there.
-MOST_STREAMS = {1 / 8: math.inf, 1 / 10: 90, 1 / 13: 60, 1 / 20: 24, 1 / 32: 12}
+MOST_STREAMS = {1 / 8: math.inf, 1 / 10: 60, 1 / 13: 40, 1 / 20: 24, 1 / 32: 12}
 
 
 def most_streams_at(share: float) -> float:
