@@ -85,6 +85,12 @@ def test_streams_get_their_base_layers_although_guards_stand_in_again_and_again(
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("seed", [100084300004, 100084300046])
+def test_a_stand_in_that_stays_in_office_rejoins_the_zone_whose_steward_it_had_given_up(seed):
+    assert not play(seed).broken
+
+
+@pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/nineteen-wrong-runs.md")
 def test_a_cap_is_answered_if_the_replicas_died_while_its_start_was_being_saved():
     assert "recovery" not in play(83831095).broken

@@ -245,10 +245,14 @@ class Channel:
                 self._failed.append(zone.id)
         return any(each.is_member for each in leaving)
 
+    def _forget_failures(self) -> None:
+        """Lets us join those zones again whose stewards have answered since."""
+        for zone, membership in self.memberships.items():
+            if membership.is_answered and zone in self._failed:
+                self._failed.remove(zone)
+
     def _is_trusted(self, zone: Zone) -> bool:
         membership = self.memberships.get(zone.id)
-        if membership and membership.is_answered and zone.id in self._failed:
-            self._failed.remove(zone.id)
         return zone.route is not None and zone.id not in self._failed and not (membership and membership.is_doubted)
 
     def _elect(self) -> Zone | None:
@@ -257,6 +261,7 @@ class Channel:
             self._alarm.by(self._stands_in_until)
             self._office = self._office or self._host.take_office(self.number, self._stand_ins_seniority())
             return self._office
+        self._forget_failures()
         if self._must_stay_in_office():
             self._alarm.within(c.STAY_CHECK_S)
             return self._office
