@@ -12,7 +12,9 @@ from .faults import BETWEEN_LOST_DISKS_S
 from .stage import Run, Stage
 from .valley import Link, Valley
 
-HOMES, WAVES, LONGEST_ROUTE = 80, 3, 7
+HOMES, LONGEST_ROUTE = 80, 7
+FADES = 0.4, 0.1, 0.4
+"""What is left of three busy links after each wave of faults."""
 APART = 2
 """The victims of one wave are further apart than this many hops, so each home has at most one bad disk."""
 
@@ -88,10 +90,10 @@ async def _peak(households: int, stage: Stage) -> None:
         stage.meanwhile(clients.household(f"h{n}", random.Random(stage.rng.random())))
         await asyncio.sleep(15 / households)
     await asyncio.sleep(10)
-    for _ in range(WAVES):
+    for factor in FADES:
         await _wave(stage)
         await asyncio.sleep(BETWEEN_LOST_DISKS_S / 2)
-        await saboteur.fade(0.4, 0.4)
+        await saboteur.fade(factor, factor)
         await _list_all(stage)
     village = sorted(stage.valley.near(stage.rng.choice(stage.valley.gateways), 2))
     await saboteur.crash(village, down_s=3)
