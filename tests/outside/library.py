@@ -146,9 +146,10 @@ class Program:
         grant = msgspec.convert({"kbps": 0, "path": ()} | _plain(applied), Grant)
         by_itself = grant.state == "stalled" and grant.version == self._version
         self._stage.observe(by_itself or grant.version > self._version, f"it applied {grant} after {self._version}")
-        was_at_base, self._is_at_base = self._is_at_base, grant.kbps == applied.base_kbps
+        base_kbps = getattr(applied, "base_kbps", None)  # An earlier release's library has no such field.
+        was_at_base, self._is_at_base = self._is_at_base, grant.kbps == base_kbps
         self._version = grant.version
-        if self._is_at_base or (was_at_base and applied.base_kbps):
+        if self._is_at_base or (was_at_base and base_kbps):
             return  # The sender has numbered this fall or return itself, so the home's record has no such grant.
         if by_itself or self._following is None:
             self._close()

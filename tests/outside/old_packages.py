@@ -1,4 +1,4 @@
-"""A busy mesh of routers is upgraded from the Debian package of 1.1.0 to this version's, as docs/upgrading.md says.
+"""A busy mesh of routers is upgraded from the Debian package of 3.0.0 to this version's, as docs/upgrading.md says.
 
     make upgrade-test
 
@@ -28,7 +28,7 @@ from .routers import Routers
 from .stage import Run, Stage
 from .valley import Valley
 
-OLD, NEW = "1.1.0", __version__
+OLD, NEW = "3.0.0", __version__
 UNPACKED = PROJECT / "build/upgrade"
 GATEWAY, GATE_PRIORITY = "a", -(2**31)
 DOWNLOADERS_LINKS = *chain("abef", 150, channel=36), link("ac", 60, channel=44), link("bc", 60, channel=52)
@@ -39,7 +39,7 @@ GREEDY = [(kbps, kbps / 1000) for kbps in range(500, 40_000, 2000)]
 GAP_S, SETTLE_S = 12, 25
 SERVER_KBPS = 8000
 HELD_KBPS, HELD_S = 400, 3
-"""A download is held down if it averages under this rate for this long. Release 1.1.0's light rate is 200 kbps."""
+"""A download is held down if it averages under this rate for this long."""
 PROMISES = (*always.PROMISES, air.overload, timely.stalls, timely.replies)
 """The others do not hold in a mesh of two wire formats, where streams stall and links have half their capacity."""
 
@@ -86,7 +86,7 @@ class Packaged(Routers):
         return (self.disk(relay) / "relay.log").read_text().count("migrating the store")
 
     async def _start(self, relay: str, *flags: str) -> None:
-        (self.disk(relay) / "relay.toml").write_text(self._config(relay).replace("width_mhz = 5", ""))
+        (self.disk(relay) / "relay.toml").write_text(self._config(relay))
         await self.start(relay, " ".join(["relay", *flags]))
         await self._listening(relay)
 
@@ -116,12 +116,7 @@ def old_library() -> AbstractContextManager:
             del sys.modules[name]
         client, model = map(importlib.import_module, ("airfare.client", "airfare.model.stream"))
         assert sys.modules["airfare"].__version__ == OLD
-
-    class Sender(client.Sender):
-        async def begun(self) -> None:
-            """The old `start` has waited for that."""
-
-    return mock.patch.multiple(library, Client=client.Client, Sender=Sender, Terms=model.Stream)
+    return mock.patch.multiple(library, Client=client.Client, Sender=client.Sender, Terms=model.Stream)
 
 
 async def download(stage: Stage, routers: Packaged, relay: str, kbits: Counter[int]) -> None:

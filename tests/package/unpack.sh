@@ -1,5 +1,5 @@
 #!/bin/bash
-# Builds the packages of release 1.1.0, with that release's own script and pinned libraries, and those of this version.
+# Builds the packages of release 3.0.0, with that release's own script and pinned libraries, and those of this version.
 # Unpacks each version's `airfare` in build/upgrade/VERSION, for tests/outside/old_packages.py.
 set -euo pipefail
 
@@ -18,8 +18,8 @@ unpack() { # SOURCE
     dpkg-deb --extract "$debs"/airfare_*.deb "$folder"
 }
 
-if [ ! -e build/upgrade/1.1.0 ]; then
-    git archive --prefix old/ 938e6bbb | tar --extract --directory "$work"
+if [ ! -e build/upgrade/3.0.0 ]; then
+    git archive --prefix old/ 017e4e53 | tar --extract --directory "$work"
     ln -s "$PWD/.venv" "$work/old/.venv"
     unpack "$work/old"
 fi
