@@ -255,12 +255,6 @@ def test_a_fenced_download_has_its_unshaped_speed_within_5_s_of_a_relays_fault(r
         roofs[victim].relay.send_signal(signal.SIGCONT)
 
 
-def open_bug(reason):
-    return pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason=f"{reason}: journal/the-proved-limits-judged.md"
-    )
-
-
 async def base_packets_lost_beside(roofs, rival):
     """Plays a base layer from a to b for as long as a rival sends."""
     news = roofs.traffic(roofs["a"].namespace, roofs["b"].namespace, roofs["b"].v4)
@@ -271,7 +265,6 @@ async def base_packets_lost_beside(roofs, rival):
     return news.lost(0, range(news.sent[0]))
 
 
-@open_bug("a claim is believed until it has overloaded the air")
 def test_the_first_flood_from_a_radio_that_claims_too_much_costs_no_base_packet(roofs):
     servers, _ = village(roofs, "", 170, "200\n")
 

@@ -35,6 +35,7 @@ SMALL_GROWTH = 1.5  # One that had found its level tries this first, since it se
 HEADROOM = 1.4  # A radio that is not full asks for this many times its recent peak,
 PEAK_HALF_LIFE_S = 2.0  # which it forgets this fast. Acknowledgements come in bursts, and must not wait for a raise.
 NEWS = 1.15  # A figure that changes by less than this factor can wait for the next beacon.
+BUSY_NEWS = 0.1  # So can such a change of the airtime that a radio uses, by which others work out their links' speeds.
 
 Amount: TypeAlias = Annotated[float, Meta(ge=0, le=1e6)]
 
@@ -48,6 +49,7 @@ class Bid(Struct, frozen=True, array_like=True):
     crowd: Annotated[int, Meta(ge=1, le=10**6)] = 1  # how many radios it hears
     offer: Amount | None = None  # airtime for each unit of weight, if it sends or hears a fragile stream
     margin: Annotated[float, Meta(ge=1, le=2)] = MARGIN  # that fits for the grants around it
+    busy: Amount = 0  # the airtime of all that it has just sent, if its fastest link's figure is right
 
 
 class Load(Struct, frozen=True):
@@ -57,6 +59,7 @@ class Load(Struct, frozen=True):
     reserved: float = 0  # by its streams
     borrowers: int = 0
     is_fragile: bool = False
+    busy: float = 0  # as in `Bid`
 
 
 class Fence:
@@ -93,7 +96,9 @@ class Fence:
         is_waiting = now < self._raised_at + MAKE_ROOM_S
         self.spare = min(share, self.spare) if is_waiting and self.spare else share
         offered = offer if protecting else None
-        self.bid = Bid(min(load.reserved, 1), self._weight, load.is_fragile, crowd, offered, margin)
+        self.bid = Bid(
+            min(load.reserved, 1), self._weight, load.is_fragile, crowd, offered, margin, round(load.busy, 2)
+        )
 
     def _reweigh(self, now: float, load: Load, least: float) -> None:
         self._peak = max(load.other, self._peak * 0.5 ** ((now - self._stepped_at) / PEAK_HALF_LIFE_S))
@@ -119,6 +124,8 @@ def is_news(old: Bid | None, new: Bid | None) -> bool:
     if old is None or new is None:
         return old is not new
     if old.is_fragile != new.is_fragile or new.weight > old.weight or new.reserved > old.reserved + LEAST_SPARE:
+        return True
+    if abs(new.busy - old.busy) > BUSY_NEWS:
         return True
     if old.offer is None or new.offer is None:
         return old.offer is not new.offer

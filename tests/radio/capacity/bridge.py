@@ -21,6 +21,7 @@ class Bridge:
         self.true_kbps = self._claimed_kbps = claimed_kbps
         self.top_kbps, self.noise, self.rivals_kbps = LADDER[-1], 0.0, 0
         self.way_back_s = 0.0  # for which receipts queue
+        self.is_idle = False  # It has no stream.
         self.kbps = 0  # of the stream
         self._queue_bytes, self._burst_bytes = queue_bytes, burst_bytes
         self._ends = {name: Neighbourhood(name, [bytes(16)], Random(name).randbytes) for name in "ab"}
@@ -47,6 +48,7 @@ class Bridge:
             while self._unsent_bytes >= PACKET_BYTES:
                 self._unsent_bytes -= PACKET_BYTES
                 dropped += self._enqueue(PACKET_BYTES + 42) is None
+            self._deliver(self._steps * STEP_S)
             if self._steps % STEPS_A_TICK == 0:
                 self._tick(self._steps * STEP_S)
         return dropped
@@ -73,14 +75,20 @@ class Bridge:
         for name, other in ("a", b), ("b", a):
             for frame in self._ends[name].look_around(now, Self(name, 36, bytes(6), (name.encode(),))):
                 other.hear(now, name.encode(), frame.kind, frame.payload)
+        self._send(now, a.learn(now, {"b": self._claimed_kbps}, {}, self._allocate(now)))
+
+    def _deliver(self, now):
+        a, b = self._ends.values()
         while self._flying and self._flying[0][0] <= now:
             arrived_at, _, probe, self._arrived_bytes = heapq.heappop(self._flying)
             receipts = b.hear(arrived_at, b"a", probe.kind, probe.payload)
             self._returning += [(now + self.way_back_s, receipt) for receipt in receipts]
         while self._returning and self._returning[0][0] <= now:
             receipt = self._returning.pop(0)[1]
-            a.hear(now, b"b", receipt.kind, receipt.payload)
-        for probe in a.learn(now, {"b": self._claimed_kbps}, {}, self._allocate(now)):
+            self._send(now, a.hear(now, b"b", receipt.kind, receipt.payload))
+
+    def _send(self, now, probes):
+        for probe in probes:
             wait_s = self._enqueue(len(probe.payload) + HEADER_BYTES)
             if wait_s is not None and self._random.random() >= self.noise:
                 heapq.heappush(self._flying, (now + wait_s, next(self._serials), probe, self._queued_bytes))
@@ -89,7 +97,7 @@ class Bridge:
         self.kbps, self._heard_at = 0, now if self._wait_s < STALL_S else self._heard_at
         if now > self._heard_at + STALL_S:
             self._resumes_at = now + FENCES_MOVE_S
-        if not self._ends["a"].estimators or now < self._resumes_at:
+        if self.is_idle or not self._ends["a"].estimators or now < self._resumes_at:
             return {}
         capacity, ladder = self.capacity_kbps, [kbps for kbps in LADDER if kbps <= self.top_kbps]
         self.kbps = max((kbps for kbps in ladder if kbps <= MAX_LOAD * capacity), default=0)

@@ -66,6 +66,7 @@ class Hub:
             self._steps += 1
             for queue in dict.fromkeys(link.queue for link in self.links):
                 queue.bytes = max(queue.bytes - 125 * queue.kbps * STEP_S, 0)
+            self._deliver(self._steps * STEP_S)
             packets = ["tick"] * (self._steps % STEPS_A_TICK == 0)
             for sender in *self.links, self.rival:
                 due, sender.unsent = divmod(sender.unsent + 125 * sender.kbps * STEP_S, PACKET_BYTES)
@@ -93,19 +94,23 @@ class Hub:
             for frame in end.look_around(now, Self(name, 36, bytes(6), (name.encode(),))):
                 for other in self._ends.keys() - {name}:
                     self._ends[other].hear(now, name.encode(), frame.kind, frame.payload)
-        while self._flying and self._flying[0][0] <= now:
-            arrived_at, _, link, probe, link.arrived = heapq.heappop(self._flying)
-            for each in self._ends[link.receiver].hear(arrived_at, link.sender.encode(), probe.kind, probe.payload):
-                self._ends[link.sender].hear(now, link.receiver.encode(), each.kind, each.payload)
         uses = self._allocate(now)
         for name, end in self._ends.items():
             links = {link.receiver.encode(): link for link in self.links if link.sender == name}
             busy = {link.receiver: uses[link] for link in links.values() if link in uses}
             for probe in end.learn(now, dict.fromkeys(end.neighbours, CLAIMED_KBPS), {}, busy):
-                if self._send(link := links[probe.to], len(probe.payload) + HEADER_BYTES):
-                    heapq.heappush(
-                        self._flying, (now + link.queue.wait_s, next(self._serials), link, probe, link.queued)
-                    )
+                self._send_probe(now, links[probe.to], probe)
+
+    def _deliver(self, now):
+        while self._flying and self._flying[0][0] <= now:
+            arrived_at, _, link, probe, link.arrived = heapq.heappop(self._flying)
+            for each in self._ends[link.receiver].hear(arrived_at, link.sender.encode(), probe.kind, probe.payload):
+                for padding in self._ends[link.sender].hear(now, link.receiver.encode(), each.kind, each.payload):
+                    self._send_probe(now, link, padding)
+
+    def _send_probe(self, now, link, probe):
+        if self._send(link, len(probe.payload) + HEADER_BYTES):
+            heapq.heappush(self._flying, (now + link.queue.wait_s, next(self._serials), link, probe, link.queued))
 
     def _allocate(self, now):
         """Base layers by rank, and then upper layers in turns."""

@@ -111,7 +111,6 @@ def test_a_lightly_loaded_link_has_room_again_after_a_dip_that_only_its_delay_ha
     test_a_lightly_loaded_link_has_room_again_soon_after_a_dip(5, 40_000)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a burst outlasts two thorough trains")
 def test_a_fade_behind_a_burst_of_a_megabyte_never_seems_over_until_it_is():
     test_a_fade_behind_a_shapers_burst_never_seems_over_until_it_is(1500, 1_000_000)
 

@@ -45,7 +45,6 @@ def test_a_fade_of_the_whole_channel_leaves_the_base_layers_that_fit(kbps, rates
     assert hub.rates == rates
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a capacity is tried again by raising it")
 def test_a_lasting_fade_that_leaves_room_for_some_upper_layers_costs_packets_only_once():
     assert max(faded(6000, LADDER, 60_000, is_shared=True).run(120)) < 2
 

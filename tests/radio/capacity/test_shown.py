@@ -1,36 +1,84 @@
-from airfare.radio.capacity.delivery import Counts, Overload
-from airfare.radio.capacity.shown import HOLD_S, SAFE, ShownSpeed
+"""A flood on a fenced link that claims far too much, in a queue that it shares with a stream."""
+
+import math
+
+import pytest
+
+from airfare.radio.capacity.delivery import PAYLOAD, Counts, Overload
+from airfare.radio.capacity.readings import Reading
+from airfare.radio.capacity.shown import FIRST_KBPS, SAFE, Fenced, ShownSpeed
+
+FIGURE_KBPS, TICK_S = 200_000, 0.1
 
 
-def send(shown, since, seconds, *, is_full=True):
-    for tick in range(10 * since, 10 * (since + round(seconds))):
-        shown.wants_probes(tick / 10, Counts(100_000 * tick, 0), is_full=is_full)
+class Flood:
+    """A probe leaves at each tick, and its receipt is read at the next."""
+
+    def __init__(self, true_kbps, stream_share):
+        self.true_kbps, self.stream_share, self.wanted_kbps = true_kbps, stream_share, math.inf
+        self.shown, self.kbps, self.is_answered = ShownSpeed(), 0, True
+        self._now = self._sent_bytes = self._wait_s = self._probed_wait_s = 0
+
+    def run(self, seconds):
+        """Returns the longest wait."""
+        longest_s = 0
+        for _ in range(round(seconds / TICK_S)):
+            self._now += TICK_S
+            self._sent_bytes += self.kbps * TICK_S * 125 / PAYLOAD
+            self._wait_s = max(self._wait_s + (self.kbps / self.true_kbps + self.stream_share - 1) * TICK_S, 0)
+            longest_s = max(longest_s, self._wait_s)
+            spare = 0.98 - 1.1 * self.stream_share
+            is_full = self.kbps >= 0.85 * spare * min(self.shown.kbps, FIGURE_KBPS)
+            reading, self._probed_wait_s = Reading(self._probed_wait_s, self.is_answered, 0), self._wait_s
+            self.shown.wants_probes(self._now, Counts(round(self._sent_bytes), 0))
+            fenced = Fenced(is_full, 0, self.stream_share, 1 - self.stream_share, spare)
+            self.shown.step(self._now, reading, 0, fenced, 0)
+            self.kbps = min(spare * min(self.shown.kbps, FIGURE_KBPS), self.shown.most_kbps(0), self.wanted_kbps)
+        return longest_s
 
 
-def overloaded():
-    shown = ShownSpeed()
-    shown.note(0, Overload(10_000, 0.3, 0), 0)
-    return shown
+@pytest.mark.parametrize("stream_share", [0.03, 0.2, 0.6])
+@pytest.mark.parametrize("true_kbps", [6000, 20_000, 100_000, 190_000])
+def test_neither_the_first_flood_nor_any_later_try_makes_a_packet_wait_for_60_ms(true_kbps, stream_share):
+    flood = Flood(true_kbps, stream_share)
+    assert flood.run(300) < 0.06
+    assert flood.kbps > 0.65 * (1 - stream_share) * true_kbps
 
 
-def test_a_shown_speed_rises_only_while_it_limits_someone():
-    shown = overloaded()
-    send(shown, 0, 60, is_full=False)
-    assert shown.kbps == SAFE * 10_000
-    send(shown, 60, 30)
-    assert shown.kbps > 2 * SAFE * 10_000
+def test_a_true_figure_is_reached_and_the_next_flood_has_it_at_once():
+    flood = Flood(FIGURE_KBPS, 0.2)
+    flood.run(12)
+    flood.wanted_kbps = 0
+    flood.run(100)
+    flood.wanted_kbps = math.inf
+    assert flood.run(TICK_S) == 0 and flood.kbps == pytest.approx(0.76 * FIGURE_KBPS)
 
 
-def test_a_rise_that_finds_the_limit_is_cut_a_little_and_then_held():
-    shown = overloaded()
-    send(shown, 0, 20)
-    risen_kbps = shown.kbps
-    shown.note(20, Overload(4000, 0.97, 19.8), 0)
-    send(shown, 20, HOLD_S - 1)
-    assert shown.kbps == SAFE * risen_kbps
+def test_no_step_is_taken_without_a_receipt():
+    flood = Flood(FIGURE_KBPS, 0.2)
+    flood.is_answered = False
+    flood.run(10)
+    assert flood.kbps == FIRST_KBPS
+
+
+def test_what_a_link_has_sent_in_the_airtime_of_a_new_grant_no_longer_counts():
+    flood = Flood(20_000, 0.03)
+    flood.wanted_kbps = 15_000
+    flood.run(10)
+    flood.stream_share, flood.wanted_kbps = 0.6, math.inf
+    assert flood.run(30) < 0.06
+
+
+def test_downloads_have_their_speed_20_s_after_a_fade():
+    flood = Flood(2000, 0.2)
+    flood.shown.note(0, Overload(2000, 0.3, 0), 0)
+    flood.run(30)
+    flood.true_kbps = 20_000
+    assert flood.run(20) < 0.06 and flood.kbps > 0.65 * 0.8 * 20_000
 
 
 def test_an_overload_from_before_a_cut_is_not_cut_again():
-    shown = overloaded()
+    shown = ShownSpeed()
+    shown.note(0, Overload(10_000, 0.3, 0), 0)
     shown.note(0.6, Overload(3000, 0.3, 0.1), 0)
     assert shown.kbps == SAFE * 10_000

@@ -50,6 +50,7 @@ class _Passage(NamedTuple):
 class Delivery:
     def __init__(self) -> None:
         self._out: dict[int, tuple[float, int]] = {}  # by nonce. They stay while the link rests, as in a stall
+        self.load_kbps = 0.0  # of all the links that may share its queue
         self._queued: deque[_Passage] = deque()
         self._overload: Overload | None = None
         self._standing: Overload | None = None
@@ -59,6 +60,10 @@ class Delivery:
         self._out[nonce] = now, sent_bytes
         if len(self._out) > MOST_OUT:
             del self._out[next(iter(self._out))]
+
+    def sent_by(self, nonce: int) -> int | None:
+        """The count of bytes when a probe left, while that is out."""
+        return self._out[nonce][1] if nonce in self._out else None
 
     def note_arrival(self, now: float, nonce: int, arrived_at: float, arrived_bytes: int, quickest_s: float) -> None:
         """`quickest_s` is the time from sending to arrival, by the two clocks, of a probe that met no queue."""
@@ -71,7 +76,7 @@ class Delivery:
             queued.append(last)
         while len(queued) > LEAST_PROBES and arrived_at - queued[1].arrived_at >= LONGEST_SPAN_S:
             queued.popleft()
-        span = _deep_span(list(queued))
+        span = _deep_span(list(queued), self.load_kbps)
         if overload := (span and _overload(span, EXCESS)) or _slight_overload(list(queued)):
             self._overload, self._measured_at = overload, now
         if span and (standing := _overload(span, 1 / EVEN)):
@@ -92,7 +97,7 @@ def _follows(first: _Passage, last: _Passage) -> bool:
     return has_counted_on and last.sent_at <= first.sent_at + LONGEST_GAP_S
 
 
-def _deep_span(queued: Sequence[_Passage]) -> Sequence[_Passage] | None:
+def _deep_span(queued: Sequence[_Passage], load_kbps: float) -> Sequence[_Passage] | None:
     """The latest probes, if they have all waited long enough to be sure of a queue."""
     starts = range(len(queued) - LEAST_PROBES, -1, -1)
     start = next((at for at in starts if queued[-1].arrived_at - queued[at].arrived_at >= SPAN_S), None)
@@ -100,7 +105,7 @@ def _deep_span(queued: Sequence[_Passage]) -> Sequence[_Passage] | None:
         return None
     span = queued[start:]
     wait_s = min(each.wait_s for each in span)
-    is_deep = wait_s >= QUEUED_S or wait_s * _sent_kbps(span[0], span[-1]) >= LEAST_QUEUED_KBIT
+    is_deep = wait_s >= QUEUED_S or wait_s * max(_sent_kbps(span[0], span[-1]), load_kbps) >= LEAST_QUEUED_KBIT
     return span if is_deep else None
 
 

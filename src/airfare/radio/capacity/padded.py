@@ -5,13 +5,10 @@ queue is full long before its wait is alarming.
 
 A *train* is a few probes that leave together. They arrive no faster than the link carries them, which shows how deep a
 fade is, and whether it goes on, without sending video into it.
-
-A shaper's burst can let a whole train through a slow link. So only a *thorough* train can show that a fade is over. It
-is sent again and again, a little longer each time, until it has met the bottleneck or has outlasted any usual burst.
+A shaper's burst can let a whole train through a slow link, so only a `Trial` can show that a fade is over.
 """
 
 import math
-from collections import deque
 from collections.abc import Callable
 from itertools import pairwise
 
@@ -19,10 +16,6 @@ PADDING_BYTES = 1370  # It makes a probe as long as the longest control datagram
 PADDED_KBIT = 11.2
 STANDING_S = 0.005  # Two waits in a row of this length show a queue that may be full.
 TRAIN_LENGTH = 6
-GROWTH, LONGEST_TRAIN = 1.15, 40  # A thorough train has then sent 320 kB in twelve rounds.
-REST_S = 2.0  # for each of its rounds, before the next thorough train
-AGAIN_S = 1.0  # It goes on only this soon, since the link may have changed.
-MOST_SPAN_MS = 60  # One whose arrivals take longer has met the bottleneck.
 TIMED_GAPS = 2  # Only the last ones count, since a shaper lets a burst through.
 TRAIN_GAP_S = 5.0
 RECENT_S = 1.5 * TRAIN_GAP_S
@@ -58,44 +51,26 @@ class Witnesses:
 
 class Trains:
     def __init__(self) -> None:
-        self._due = self._thorough_due = -math.inf
+        self.due = -math.inf
         self._kbps = math.inf  # the most that the link can carry, by the last train
         self._earlier_kbps = math.inf  # the same by the one before
         self._sent_at = self._judged_at = -math.inf
-        self._carried: deque[tuple[float, float]] = deque([(-math.inf, 0)] * 2, 2)
         self._out: set[int] = set()
         self._arrivals_ms: list[int] = []
-        self._nonces: list[int] = []  # of the last train
-        self._is_thorough = self._goes_on = False
-        self._rounds = 0
 
     @property
     def most_kbps(self) -> float:
         """The lower of what the last two trains have shown."""
         return min(self._kbps, self._earlier_kbps)
 
-    @property
-    def carried(self) -> tuple[float, float]:
-        """When the earlier of the last two left, and the least kbps at which both have arrived, if thorough."""
-        return self._carried[0][0], min(kbps for _, kbps in self._carried)
-
     def proven_kbps(self, now: float) -> float:
         """What both have shown, if the last one is recent."""
         return max(self._kbps, self._earlier_kbps) if now < self._judged_at + RECENT_S else math.inf
 
-    def is_due(self, now: float, *, is_thorough: bool) -> bool:
-        return now >= (self._thorough_due if is_thorough else self._due)
-
-    def send(self, now: float, new_nonce: Callable[[], int], *, is_thorough: bool) -> list[int]:
-        goes_on = is_thorough and self._goes_on and now < self._sent_at + AGAIN_S
-        length, self._rounds = (
-            (math.ceil(GROWTH * len(self._nonces)), self._rounds + 1) if goes_on else (TRAIN_LENGTH, 1)
-        )
-        self._nonces = [new_nonce() for _ in range(length)]
-        self._due, self._thorough_due = now + TRAIN_GAP_S, now + max(TRAIN_GAP_S, REST_S * self._rounds)
-        self._sent_at, self._out, self._arrivals_ms = now, set(self._nonces), []
-        self._is_thorough, self._goes_on = is_thorough, False
-        return self._nonces
+    def send(self, now: float, new_nonce: Callable[[], int]) -> list[int]:
+        nonces = [new_nonce() for _ in range(TRAIN_LENGTH)]
+        self.due, self._sent_at, self._out, self._arrivals_ms = now + TRAIN_GAP_S, now, set(nonces), []
+        return nonces
 
     def note_arrival(self, nonce: int, arrived_ms: int) -> None:
         if nonce in self._out:
@@ -109,26 +84,14 @@ class Trains:
             self._judge()
 
     def _judge(self) -> None:
-        has_overflowed = self._out.issuperset(self._nonces[-TIMED_GAPS:]) or len(self._out) >= TRAIN_LENGTH
         self._out = set()
         if len(self._arrivals_ms) <= TIMED_GAPS:
             return
         timed_ms = sorted(self._arrivals_ms)[-TIMED_GAPS - 1 :]
-        has_waited = _most_kbps(timed_ms) < math.inf or timed_ms[-1] - min(self._arrivals_ms) > MOST_SPAN_MS
-        if self._is_thorough and not (has_waited or has_overflowed) and len(self._nonces) < LONGEST_TRAIN:
-            self._goes_on, self._thorough_due = True, self._sent_at
-            return
-        carried_kbps = min(_least_kbps(timed_ms), _least_kbps(self._arrivals_ms)) if self._is_thorough else 0
-        is_far_faster = carried_kbps > 2 * self._carried[-1][1]
-        self._carried.append((self._sent_at, carried_kbps))
         self._earlier_kbps = self._kbps
         self._kbps, self._judged_at = _most_kbps(timed_ms), self._sent_at
-        if is_far_faster or math.isinf(self._kbps) != math.isinf(self._earlier_kbps):
-            self._due = self._thorough_due = self._sent_at  # The next one bears it out, or not.
-
-
-def _least_kbps(arrivals_ms: list[int]) -> float:
-    return 1000 * PADDED_KBIT * (len(arrivals_ms) - 1) / (max(arrivals_ms) - min(arrivals_ms) + ROUNDING_MS)
+        if math.isinf(self._kbps) != math.isinf(self._earlier_kbps):
+            self.due = self._sent_at  # The next one bears it out, or not.
 
 
 def _most_kbps(arrivals_ms: list[int]) -> float:

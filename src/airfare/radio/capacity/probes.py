@@ -15,6 +15,7 @@ from airfare.radio.capacity.delivery import Counts, Delivery
 from airfare.radio.capacity.health import LONG_S
 from airfare.radio.capacity.padded import PADDED_KBIT, PADDING_BYTES, TRAIN_LENGTH, Trains, Witnesses
 from airfare.radio.capacity.readings import Reading
+from airfare.radio.capacity.trial import Trial
 
 PROBE_S = 0.19  # between probes on a link that carries video
 PURPOSE_OF_PROBE, PURPOSE_OF_RECEIPT = b"airfare probe", b"airfare receipt"
@@ -50,8 +51,14 @@ class Prober:
         self._arrivals: deque[tuple[int, int]] = deque(maxlen=LISTED)
         self._witnesses, self._trains = Witnesses(), Trains()
         self.delivery = Delivery()
+        self._trial: Trial | None = None
         self._counted_at = -math.inf  # While receipts have counts, those show an overflow, and no witness is needed.
         self._fell_silent = False  # since the last train. A deep fade can fill a queue that fast.
+
+    @property
+    def trial(self) -> Trial | None:
+        """The one that is under way."""
+        return self._trial if self._trial and not self._trial.outcome else None
 
     def probe(self, now: float, nonce: int, counts: Counts | None = None) -> CapacityProbe:
         if counts:
@@ -60,13 +67,11 @@ class Prober:
         self._out[nonce] = now
         return CapacityProbe(nonce)
 
-    def padded(
-        self, now: float, new_nonce: Callable[[], int], *, wants_a_train: bool, is_thorough: bool
-    ) -> list[CapacityProbe]:
+    def padded(self, now: float, new_nonce: Callable[[], int], *, wants_a_train: bool) -> list[CapacityProbe]:
         """Returns those that should follow the small probe which has just been sent."""
         nonces = []
-        if self._fell_silent or (wants_a_train and self._trains.is_due(now, is_thorough=is_thorough)):
-            nonces = self._trains.send(now, new_nonce, is_thorough=is_thorough)
+        if self._fell_silent or (wants_a_train and now >= self._trains.due):
+            nonces = self._trains.send(now, new_nonce)
             self._fell_silent = False
         elif (
             self._witnesses.are_needed
@@ -76,6 +81,17 @@ class Prober:
             nonces = [new_nonce()]
             self._witnesses.out[nonces[0]] = now
         return [CapacityProbe(nonce, bytes(PADDING_BYTES)) for nonce in nonces]
+
+    def begin(self, now: float, trial: Trial) -> None:
+        """After a long idleness, the two clocks may have drifted further apart than a short wait lasts."""
+        if now > self.due + QUICKEST_OF * PROBE_S:
+            self._transits.clear()
+        self._trial = trial
+
+    def padding(self, now: float, new_nonce: Callable[[], int]) -> list[CapacityProbe]:
+        """Returns those that its trial may send now."""
+        probes = self.trial.send(now, new_nonce) if self.trial else []
+        return [CapacityProbe(nonce, bytes(PADDING_BYTES * is_padded)) for nonce, is_padded in probes]
 
     def answer(self, now: float, probe: CapacityProbe, counts: Counts | None = None) -> Receipt:
         self._arrivals.append((probe.nonce, round(now * 1000)))
@@ -95,8 +111,16 @@ class Prober:
                 self.has_met_a_queue |= self._lost > lost or self._delay_s > LONG_S
 
     def measure(self, now: float, receipt: Receipt) -> None:
-        if receipt.arrivals and receipt.received_bytes is not None and self._transits:
+        if not (receipt.arrivals and self._transits):
+            return
+        if self.trial:
+            quickest_s = min(self._transits)
+            for nonce, arrived_ms in receipt.arrivals:
+                self.trial.note_arrival(now, nonce, arrived_ms / 1000, quickest_s)
+        if receipt.received_bytes is not None:
             (nonce, arrived_ms), self._counted_at = receipt.arrivals[-1], now
+            if self.trial and (sent_bytes := self.delivery.sent_by(nonce)) is not None:
+                self.trial.note_counts(arrived_ms / 1000, Counts(sent_bytes, receipt.received_bytes))
             self.delivery.note_arrival(now, nonce, arrived_ms / 1000, receipt.received_bytes, min(self._transits))
 
     def read(self, now: float) -> Reading:
@@ -113,8 +137,8 @@ class Prober:
             self._lost,
             presumed_s=delay_s - self._delay_s,
             most_kbps=self._trains.most_kbps - WITNESSES_KBPS,
-            carried=self._trains.carried,
             proven_kbps=self._trains.proven_kbps(now) - WITNESSES_KBPS,
+            is_counted=now <= self._counted_at + GIVE_UP_S,
         )
         self._delivered = self._lost = 0
         return reading

@@ -20,7 +20,7 @@ class Reading(Struct, frozen=True):
     presumed_s: float = 0  # the part of the delay that only an unanswered probe suggests
     most_kbps: float = math.inf  # that it can carry, by either of the last two trains of probes
     proven_kbps: float = math.inf  # the same by both, while the last is recent
-    carried: tuple[float, float] = -math.inf, 0  # since when both have arrived at no less than so many kbps
+    is_counted: bool = False  # whether the link's two ends compare their counts of its bytes
 
     @property
     def seen_delay_s(self) -> float:

@@ -1,19 +1,31 @@
-"""The speed that a fenced link has shown, where that is under its figure. Nothing here does any I/O.
+"""What a fenced link has shown that it carries. Nothing here does any I/O.
 
 A fence is a share of the airtime, which a link's figure turns into a pace. If that figure is too high, downloads
-overflow the air. So a link that sends under a fence is probed, and an overload lowers its figure to what it carried.
+overflow the air. So beside a stream they approach it from below: a link may send only a step more than the most that
+it has sent with no queue, and each step needs a probe that has not waited.
+
+A step that makes a probe wait is withdrawn long before a queue is full. The link is then paced by the speed that it has
+shown, in place of its figure, until its next try. So is a link that a fade has overloaded.
 """
 
 import math
+from collections import deque
 from typing import NamedTuple
 
-from airfare.radio.capacity.delivery import Counts, Overload
+from airfare.radio.capacity.delivery import PAYLOAD, Counts, Overload
+from airfare.radio.capacity.doubt import Doubt
+from airfare.radio.capacity.padded import PADDED_KBIT
+from airfare.radio.capacity.readings import Reading
 
+FIRST_KBPS = 2000  # beyond its grants, that any link may send
+STEP, STEP_KBPS = 0.07, 250  # as a part of its rate, and besides. It takes a step in about 0.2 s.
+WARY_STEP, NEAR = 0.4, 1.3  # Steps are this much of that, until it is this far past a speed that was its limit.
+CLEAR_S, QUEUED_S = 0.005, 0.015  # A step needs a shorter wait than the first. The second withdraws the latest steps.
+STEP_SHOWS_S = 0.8  # Those are the ones of this long, since a shaper's burst and the queue take some time to fill.
+GAIN = 1.05  # A try that raises the speed by less has failed.
+LEAST_FREE = 0.1  # of the airtime. Others' figures may be too low, and must not make a link seem far faster than it is.
 SAFE = 0.85  # of the speed that an overload shows
 SLIGHT = 0.9  # of what is sent, that still arrives
-RISE = 0.015  # for each second of a full fence, so that a queue grows slowly
-WARY_S, FASTEST_RISE = 10.0, 0.04  # The rise quickens after so long with no overload, as a fade may have ended.
-HOLD_S = 120.0  # with no rise, after a rise has found the limit. The next may cost base packets.
 BUSY_KBPS, BUSY_S = 200, 2.0  # A link is probed for so long after it has sent this much.
 # An idle link is probed this often and for this long, which shows how long a probe takes that meets no queue.
 BASELINE_S, BASELINE_TAKES_S = 30.0, 1.5
@@ -26,35 +38,94 @@ class Fenced(NamedTuple):
 
     is_full: bool
     yielding_s: float  # for its own downloads and those in reach to give way, if there are any
+    rivals_airtime: float = 0  # that the radios in reach are using, by their figures
+    unreserved: float = 1  # the airtime that their grants leave
+    spare: float = 0  # the airtime that its own fence leaves to downloads
 
 
 class ShownSpeed:
     def __init__(self) -> None:
-        self.kbps = math.inf
+        self.kbps = math.inf  # It is infinite during a try, which `most_kbps` limits.
         self.settled_kbps = math.inf  # It follows a cut late. A new tier takes long to build, and the pace goes first.
+        self.is_busy = False
+        self._rates_kbps = deque([0.0, 0.0], 2)  # that it has sent in the last two ticks
+        self._calm_kbps = 0.0  # the most that it has sent with no queue
+        self._steps: deque[tuple[float, float]] = deque()  # when that has lately risen, and from what
+        self._tried_from_kbps = self._wary_under_kbps = 0.0  # its speed before the present try, and a rate near that
+        self._unreserved = 1.0  # as of the last tick
+        self._doubt = Doubt()
         self._counted: tuple[float, int] | None = None  # a time, and the bytes sent by then
-        self._calm_s = 0.0
-        self._busy_at = self._idly_probed_at = self._cut_at = self._held_until = -math.inf
+        self._busy_at = self._idly_probed_at = self._cut_at = -math.inf
 
-    def wants_probes(self, now: float, counts: Counts | None, *, is_full: bool) -> bool:
+    @property
+    def sent_kbps(self) -> float:
+        return sum(self._rates_kbps) / 2
+
+    @property
+    def is_stepping(self) -> bool:
+        """Whether it should be probed at every tick."""
+        return bool(self._steps)
+
+    def most_kbps(self, granted_kbps: float) -> float:
+        """All that it may send. A link whose bytes are not counted can show nothing, so its figure stands."""
+        if self._counted is None or self.kbps < math.inf:
+            return math.inf
+        beyond_kbps = self._calm_kbps - granted_kbps
+        step_kbps = (STEP * beyond_kbps + STEP_KBPS) * (WARY_STEP if self._calm_kbps < self._wary_under_kbps else 1)
+        return granted_kbps + max(beyond_kbps + step_kbps, FIRST_KBPS)
+
+    def wants_probes(self, now: float, counts: Counts | None) -> bool:
         """Call it at each tick while the fence stands."""
         before, self._counted = self._counted, (now, counts.sent) if counts else None
-        if before and counts and counts.sent - before[1] > 125 * BUSY_KBPS * (seconds := now - before[0]):
-            self._busy_at, full_s = now, min(seconds, 1) * is_full
-            self._calm_s += full_s
-            if now >= self._held_until:
-                self.kbps *= math.exp(full_s * min(RISE * (1 + (self._calm_s / WARY_S) ** 2), FASTEST_RISE))
+        if before and counts and now > before[0]:
+            self._rates_kbps.append(PAYLOAD * max(counts.sent - before[1], 0) / 125 / (now - before[0]))
+            self._busy_at = now if self._rates_kbps[-1] > BUSY_KBPS else self._busy_at
+        self.is_busy = now < self._busy_at + BUSY_S
         if now >= self._cut_at + SETTLE_S:
             self.settled_kbps = self.kbps
         if now >= self._idly_probed_at + BASELINE_S:
             self._idly_probed_at = now
-        return now < max(self._busy_at + BUSY_S, self._idly_probed_at + BASELINE_TAKES_S)
+        return self.is_busy or now < self._idly_probed_at + BASELINE_TAKES_S
+
+    def step(self, now: float, reading: Reading, granted_kbps: float, fenced: Fenced, siblings_airtime: float) -> None:
+        """Call it at each tick too. `siblings_airtime` is what the radio's other links are using, by their figures."""
+        free = max(1 - fenced.rivals_airtime - siblings_airtime, LEAST_FREE)
+        wait_s = reading.delay_s - PADDED_KBIT / max(self.sent_kbps, FIRST_KBPS)  # One packet ahead is no queue.
+        unreserved = max(fenced.unreserved, LEAST_FREE)
+        if unreserved < self._unreserved:  # What it has sent in the airtime of a new grant no longer counts.
+            self._calm_kbps *= unreserved / self._unreserved
+        self._unreserved = unreserved
+        self._calm_kbps = max(self._calm_kbps, fenced.spare * self._tried_from_kbps)  # A try holds nobody back.
+        while self._steps and self._steps[0][0] < now - STEP_SHOWS_S:
+            self._steps.popleft()
+        if self.kbps < math.inf:
+            if wait_s <= CLEAR_S and fenced.is_full and self.is_busy and self._doubt.is_due(now, is_urgent=True):
+                self._begin_try(now, free)
+        elif wait_s > QUEUED_S and self._steps:
+            self._end_try(now, self._steps[0][1] / free)
+        elif self._tried_from_kbps and not self._steps:  # Either its figure limits it now, or its senders do.
+            self._end_try(now, math.inf if fenced.is_full else self._calm_kbps / free)
+        elif wait_s <= CLEAR_S and reading.delivered:  # It left at the last tick, and vouches for the rate before that.
+            kbps = min(self._rates_kbps[0], self.most_kbps(granted_kbps))
+            if kbps > max(self._calm_kbps, granted_kbps + FIRST_KBPS / 2):
+                self._steps.append((now, max(self._calm_kbps, granted_kbps + FIRST_KBPS)))
+                self._calm_kbps = kbps
 
     def note(self, now: float, overload: Overload, least_kbps: float) -> None:
-        """What it has carried beside others is under its speed. A slight overload after a rise needs no such cut."""
+        """What it has carried beside others is under its speed. A slight overload needs no such cut."""
         if overload.lasted_past >= self._cut_at + CUT_TAKES_S:
             is_slight = overload.part > SLIGHT and self.kbps < math.inf
             kbps = SAFE * (self.kbps if is_slight else min(overload.kbps, self.kbps))
             self.kbps = min(max(kbps, least_kbps), self.kbps)
-            self._held_until = now + HOLD_S if is_slight and self._calm_s > SETTLE_S else self._held_until
-            self._cut_at, self._calm_s = now, 0
+            self._cut_at, self._doubt = now, Doubt(now)
+            self._steps.clear()
+
+    def _begin_try(self, now: float, free: float) -> None:
+        self._calm_kbps, self._wary_under_kbps = self.sent_kbps, NEAR * free * self.kbps
+        self._tried_from_kbps, self.kbps = self.kbps, math.inf
+        self._steps.append((now, self._calm_kbps))
+
+    def _end_try(self, now: float, kbps: float) -> None:
+        self._doubt.note_trial(now, has_gained=kbps > GAIN * self._tried_from_kbps > 0)
+        self.kbps, self._tried_from_kbps, self._cut_at = max(kbps, self._tried_from_kbps), 0, now
+        self._steps.clear()

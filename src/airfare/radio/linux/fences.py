@@ -98,11 +98,13 @@ class Fences:
         carried = [(each, figures[name]) for name, each in self._carried.items() if name in figures]
         granted_kbps = sum(each.granted_kbps for each, _ in carried)
         sent = self._sent(interface, granted_kbps)
+        padding_kbps, trying = _padding_of(interface, figures)
         load = Load(
             other=sent.other,
-            reserved=sum(each.granted_kbps / kbps for each, kbps in carried if kbps),
+            reserved=sum(each.granted_kbps / kbps for each, kbps in carried if kbps) + trying,
             borrowers=sum(each.borrowers for each, _ in carried),
             is_fragile=any(each.fragile for each, _ in carried),
+            busy=min((interface.sent_kbps / PACE_HEADERS + padding_kbps) / max(fastest_kbps, 1), 1),
         )
         fence.step(now, load, bids := list(self._bids_around(now, interface)) if links else [])
         interface.neighbourhood.discovery.announce(fence.bid)
@@ -118,9 +120,19 @@ class Fences:
             return None, {}
         airtime = fence.spare + sent.unused
         tiers = _tiers(self._mixes.get(interface) or _Mix(), links, sent, airtime)
-        kbps = sent.granted_kbps + fitting_kbps(airtime, tiers.values())
+        kbps = min(sent.granted_kbps + fitting_kbps(airtime, tiers.values()), self._shown_kbps(interface))
         ceilings = {number: tier.ceiling_kbps for number, tier in tiers.items() if number}
         return min(max(kbps, fence.margin * granted_kbps, LEAST_PACE_KBPS), fastest_kbps), ceilings
+
+    def _shown_kbps(self, interface: Interface) -> float:
+        """What its busy links have shown that they carry, and a step more. What goes to no neighbour is not limited."""
+        shown, margin = interface.neighbourhood.shown, interface.fence.margin
+        if not shown or _figures_of(interface).keys() - shown.keys():
+            return math.inf
+        granted = {name: margin * self._carried.get(name, Carried()).granted_kbps for name in shown}
+        spares = {name: each.most_kbps(granted[name]) - granted[name] for name, each in shown.items()}
+        busy_kbps = sum(kbps for name, kbps in spares.items() if shown[name].is_busy)
+        return sum(granted.values()) + (busy_kbps or min(spares.values()))
 
     def _has_used(self, now: float, mix: _Mix, unmeasured: set[str]) -> bool:
         """A guess is no reason to slow anyone, so a link with no figure lifts the fence, but only while it is used."""
@@ -172,7 +184,16 @@ def _fenced(fence: Fence, load: Load, heard: Sequence[Bid], *, is_paced: bool) -
     if fence.spare is None or fence.bid is None:
         return None
     has_downloads = any(each.weight >= FIRST_WEIGHT for each in (fence.bid, *heard))
-    return Fenced(load.other >= FULL * fence.spare, has_downloads * (YIELDING_S if is_paced else THROTTLES_S))
+    yielding_s = has_downloads * (YIELDING_S if is_paced else THROTTLES_S)
+    busy, reserved = sum(each.busy for each in heard), sum(each.reserved for each in heard)
+    return Fenced(load.other >= FULL * fence.spare, yielding_s, busy, 1 - reserved, fence.spare)
+
+
+def _padding_of(interface: Interface, figures: Mapping[str, float]) -> tuple[float, float]:
+    """The rate of a trial's padding, and the airtime that downloads must leave it as if it were a grant."""
+    if (turn := interface.neighbourhood.trials.turn) is None:
+        return 0, 0
+    return turn.trial.arrived_kbps, turn.trial.next_kbps / (figures.get(turn.neighbour) or math.inf)
 
 
 def _links_of(interface: Interface, speed: Callable[[ShownSpeed], float] = attrgetter("kbps")) -> Mapping[str, float]:

@@ -9,6 +9,7 @@ import zlib
 from collections.abc import Mapping
 from typing import NamedTuple
 
+from airfare.radio.capacity.padded import PADDING_BYTES
 from airfare.radio.linux.datapath.channel import Channel
 from airfare.radio.linux.datapath.meter import RateMeter
 from airfare.radio.linux.datapath.ruleset import Chain, NamedSet, Ruleset
@@ -17,6 +18,7 @@ from airfare.radio.linux.kernel import primary_name
 
 CHECK_S = 5.0
 MAC_BYTES = 6
+_SKIP_PADDING = f"ip6 saddr fe80::/10 meta length > {PADDING_BYTES} accept"  # It takes only airtime that is free.
 _SENT = NamedSet("type ether_addr; flags dynamic; timeout 60s; size 1024;")
 
 
@@ -65,6 +67,7 @@ class Receivers:
             await self._table.remove()
         await self._table.check()
         counting = Chain(
-            ["update @sent { ether daddr counter }", "jump sorting"], f'egress device "{device}" priority -2'
+            [_SKIP_PADDING, "update @sent { ether daddr counter }", "jump sorting"],
+            f'egress device "{device}" priority -2',
         )
         await self._table.apply(Ruleset({"counting": counting}, {"sent": _SENT}) | self._sorting)

@@ -173,16 +173,17 @@ def _note(maps: Maps, done: str) -> Program:
         jump_if(R1, "==", VERDICT, done),
         store(4, R0, _LAST, VERDICT),
         store(4, R0, 0, 0),
+        *_find_slot(R2),  # Without CAP_PERFMON, the verifier refuses a sum whose bounds differ from path to path.
         jump_if(DSCP, "!=", 0, "marked"),
         *(store(8, R0, at, 0) for at in range(0, _LAST, 8)),
         "marked",
-        *_find_slot(),
-        store(4, R0, 0, VERDICT),
+        store(4, R2, 0, VERDICT),
     ]
 
 
-def _find_slot() -> Program:
-    return [compute(R1, "=", DSCP), compute(R1, "&", 7), compute(R1, "<<", 2), compute(R0, "+", R1)]
+def _find_slot(to: Register) -> Program:
+    offset = compute(R1, "=", DSCP), compute(R1, "&", 7), compute(R1, "<<", 2)
+    return [*offset, compute(to, "=", R0), compute(to, "+", R1)]
 
 
 def _count_miss(maps: Maps) -> Program:
@@ -223,8 +224,8 @@ def _recall(maps: Maps) -> Program:
         compute(VERDICT, "=", LANES.start),
         *look_up(maps.flows, _KEY, "recalled"),
         load(VERDICT, 4, R0, _LAST),
-        *_find_slot(),
-        load(R1, 4, R0, 0),
+        *_find_slot(R2),
+        load(R1, 4, R2, 0),
         jump_if(R1, "==", 0, "recalled"),
         compute(R2, "=", R1),
         compute(R2, ">>", 16),
