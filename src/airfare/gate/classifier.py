@@ -22,6 +22,7 @@ from airfare.radio.linux.ebpf import (
     Helper,
     Program,
     Register,
+    SkBuff,
     add_atomically,
     call,
     compute,
@@ -29,9 +30,9 @@ from airfare.radio.linux.ebpf import (
     jump_if,
     load,
     look_up,
-    read_ip_header,
     store,
 )
+from airfare.radio.linux.headers import IPV6, MAPPED, copy, copy_ipv4_address, copy_ipv6_address, read_header
 from airfare.radio.linux.kernel import Address
 from airfare.radio.linux.shaping import classes as relays
 
@@ -44,12 +45,9 @@ STRANGER = 0  # the number of a household that has no classes yet
 STRANGERS = 256  # that can be noted between two readings. Any others are noted at a later packet
 
 R0, R1, R2, R3, R4, R5, PACKET, HOUSEHOLD, CLASS, RECORD, STACK = Register
-_LENGTH, _PROTOCOL, _HAS_VLAN_TAG, _PRIORITY, _ARRIVED_BY, _TC_INDEX = 0, 16, 20, 32, 36, 44  # in `struct __sk_buff`
-_SOCKET = 168  # likewise. A packet that is forwarded has none
-# On the stack. Without CAP_PERFMON, Linux 6.1 refuses a second short store to eight bytes that one has begun.
+# On the stack, where no short value begins a word.
 _INDEX, _PORTS, _TRANSPORT, _MARK, _HEADER, _KEY = -4, -12, -20, -28, -80, -100
 _ADDRESS = _KEY + 4
-_MAPPED = bytes(10) + b"\xff\xff"  # before an IPv4 address
 _TICK_BITS, _GRACE_TICKS, _TICKS_BETWEEN_GRACES = 28, 8, 112  # A tick is 0.27 s, so those are 2 s and 30 s.
 
 
@@ -171,14 +169,14 @@ class Classifier:
             compute(RECORD, "=", R0),
             *self._choose_class(direction),
             *(
-                [load(R1, 4, PACKET, _ARRIVED_BY), jump_if(R1, "==", queue_device or 0, "crossing")]
+                [load(R1, 4, PACKET, SkBuff.ARRIVED_BY), jump_if(R1, "==", queue_device or 0, "crossing")]
                 if comes_twice
                 else []
             ),
             *(self._note_meeting() if direction is Direction.DOWN else []),
             *self._check_lease(),
             *_count_offer(direction),
-            *([store(4, PACKET, _TC_INDEX, R2)] if queue_device else []),
+            *([store(4, PACKET, SkBuff.TC_INDEX, R2)] if queue_device else []),
             *([jump("match")] if comes_twice else []),
             "crossing",
             *counting,
@@ -200,7 +198,7 @@ class Classifier:
             *(_if_granted_here("chosen") if direction is Direction.DOWN else self._if_marked("chosen")),
             "ungranted",
             compute(CLASS, "=", Part.CALLS.value),
-            load(R1, 4, PACKET, _LENGTH),
+            load(R1, 4, PACKET, SkBuff.LENGTH),
             jump_if(R1, "<=", SMALL_BYTES, "chosen"),
             load(R1, 4, STACK, _TRANSPORT),
             jump_if(R1, "==", socket.IPPROTO_TCP, "bulk"),
@@ -256,7 +254,7 @@ class Classifier:
             load(R1, 8, RECORD, 8 * _LINK),
             store(4, STACK, _INDEX, R1),
             *look_up(self._links.fd, _INDEX, "match"),
-            load(R1, 4, PACKET, _LENGTH),
+            load(R1, 4, PACKET, SkBuff.LENGTH),
             jump_if(CLASS, "==", Part.WHOLE.value, "stream crosses"),
             add_atomically(RECORD, first + 16, R1),
             jump_if(CLASS, "==", Part.CALLS.value, "call crosses"),
@@ -271,7 +269,7 @@ class Classifier:
 
     def _note_meeting(self) -> Program:
         return [
-            load(R1, 4, PACKET, _LENGTH),
+            load(R1, 4, PACKET, SkBuff.LENGTH),
             jump_if(R1, "<=", SMALL_BYTES, "meeting noted"),
             *_read_far_end(Direction.DOWN),
             *look_up(self._sources.fd, _KEY, "meeting noted"),
@@ -284,7 +282,7 @@ class Classifier:
         """A scan of a pool sends small packets, and must not use up the households' numbers."""
         words = [_ADDRESS + 4 * place for place in range(4)]
         return [
-            load(R1, 4, PACKET, _LENGTH),
+            load(R1, 4, PACKET, SkBuff.LENGTH),
             jump_if(R1, "<=", SMALL_BYTES, "pass"),
             compute(R2, "=", 0),
             *(each for at in range(16) for each in (load(R1, 1, STACK, _ADDRESS + at), compute(R2, "^", R1))),
@@ -296,44 +294,22 @@ class Classifier:
 
 def sorting_program() -> Program:
     """For the gate's HTB. It returns the class that the picking program has chosen."""
-    return [load(R0, 4, R1, _TC_INDEX), compute(R0, "|", MAJOR << 16), EXIT]
+    return [load(R0, 4, R1, SkBuff.TC_INDEX), compute(R0, "|", MAJOR << 16), EXIT]
 
 
 def _read_headers(direction: Direction) -> Program:
     """Puts the household's end of the packet in the key, with its transport protocol, ports and DSCP beside it."""
     to_v4, to_v6 = (16, 24) if direction is Direction.DOWN else (12, 8)
 
-    def copy(size: int, offset: int, to: int) -> Program:
-        return [load(R1, size, STACK, _HEADER + offset), store(4, STACK, to, R1)]
+    def version(address: Program, transport_at: int, ports_at: int) -> Program:
+        return [*address, *copy(1, _HEADER + transport_at, _TRANSPORT), *copy(4, _HEADER + ports_at, _PORTS)]
 
+    ipv4 = version(copy_ipv4_address(_HEADER + to_v4, _ADDRESS), 9, 20)
+    ipv6 = version(copy_ipv6_address(_HEADER + to_v6, _ADDRESS), 6, 40)
     return [
-        load(R1, 4, PACKET, _HAS_VLAN_TAG),  # A VLAN's packets are picked out on the VLAN's own interface.
-        jump_if(R1, "!=", 0, "pass"),
         *(store(8, STACK, at, 0) for at in range(_KEY - 4, 0, 8)),  # The verifier wants all of it written first.
         store(4, STACK, _KEY, 128),
-        load(R1, 4, PACKET, _PROTOCOL),
-        jump_if(R1, "==", socket.htons(0x86DD), "ipv6"),
-        jump_if(R1, "!=", socket.htons(0x0800), "pass"),
-        *read_ip_header(PACKET, 24, _HEADER, "pass"),
-        store(2, STACK, _ADDRESS + 10, -1),  # as in `_MAPPED`
-        *copy(4, to_v4, _ADDRESS + 12),
-        *copy(1, 9, _TRANSPORT),
-        *copy(4, 20, _PORTS),
-        load(R2, 1, STACK, _HEADER + 1),
-        compute(R2, ">>", 2),
-        jump("read"),
-        "ipv6",
-        *read_ip_header(PACKET, 44, _HEADER, "pass"),
-        *_copy_ipv6_address(to_v6),
-        *copy(1, 6, _TRANSPORT),
-        *copy(4, 40, _PORTS),
-        load(R2, 1, STACK, _HEADER),
-        compute(R2, "<<", 8),
-        load(R1, 1, STACK, _HEADER + 1),
-        compute(R2, "|", R1),
-        compute(R2, ">>", 6),
-        compute(R2, "&", 63),
-        "read",
+        *read_header(PACKET, _HEADER, R2, ipv4, ipv6),
         store(4, STACK, _MARK, R2),
     ]
 
@@ -342,26 +318,20 @@ def _read_far_end(direction: Direction) -> Program:
     """Puts the packet's other address in the key, in place of the household's."""
     at_v4, at_v6 = (12, 8) if direction is Direction.DOWN else (16, 24)
     return [
-        load(R1, 4, PACKET, _PROTOCOL),
-        jump_if(R1, "==", socket.htons(0x86DD), "far ipv6"),
-        load(R1, 4, STACK, _HEADER + at_v4),
-        store(4, STACK, _ADDRESS + 12, R1),
+        load(R1, 4, PACKET, SkBuff.PROTOCOL),
+        jump_if(R1, "==", IPV6, "far ipv6"),
+        *copy_ipv4_address(_HEADER + at_v4, _ADDRESS),
         jump("far end read"),
         "far ipv6",
-        *_copy_ipv6_address(at_v6),
+        *copy_ipv6_address(_HEADER + at_v6, _ADDRESS),
         "far end read",
     ]
 
 
-def _copy_ipv6_address(offset: int) -> Program:
-    halves = ((load(R1, 8, STACK, _HEADER + offset + at), store(8, STACK, _ADDRESS + at, R1)) for at in (0, 8))
-    return [each for half in halves for each in half]
-
-
 def _pass_probes(direction: Direction) -> Program:
     """A probe or a train must wait only in the radios. On the way down, only this machine's own can pass for one."""
-    is_ours = [load(R1, 8, PACKET, _SOCKET), jump_if(R1, "==", 0, "no probe")]
-    is_small = [load(R1, 4, PACKET, _LENGTH), jump_if(R1, ">", SMALL_BYTES, "no probe")]
+    is_ours = [load(R1, 8, PACKET, SkBuff.SOCKET), jump_if(R1, "==", 0, "no probe")]
+    is_small = [load(R1, 4, PACKET, SkBuff.LENGTH), jump_if(R1, ">", SMALL_BYTES, "no probe")]
     return [
         *(is_ours if direction is Direction.DOWN else is_small),
         load(R1, 4, STACK, _TRANSPORT),
@@ -376,7 +346,7 @@ def _if_granted_here(label: str) -> Program:
     ours = htb.MAJOR << 16
     single = relays.CONTROL, relays.BASE, relays.GRANTED, relays.DROP, relays.RESOLUTION
     return [
-        load(R1, 4, PACKET, _PRIORITY),
+        load(R1, 4, PACKET, SkBuff.PRIORITY),
         *(jump_if(R1, "==", ours | number, label) for number in single),
         jump_if(R1, "<", ours | relays.FILMS.start, "ungranted"),
         jump_if(R1, "<", ours | relays.STREAMS.stop, label),
@@ -387,7 +357,7 @@ def _count_offer(direction: Direction) -> Program:
     """It expects the time in `R0`, and leaves the number of the packet's class in `R2`."""
     first = 8 * 3 * direction
     return [
-        load(R1, 4, PACKET, _LENGTH),
+        load(R1, 4, PACKET, SkBuff.LENGTH),
         jump_if(CLASS, "==", Part.WHOLE.value, "stream offered"),
         jump_if(CLASS, "==", Part.CALLS.value, "call offered"),
         *([store(8, RECORD, 8 * _SENT_AT_NS, R0)] if direction is Direction.DOWN else _if_more_of_the_same()),
@@ -429,5 +399,5 @@ def _if_more_of_the_same() -> Program:
 
 def _key(prefix: str) -> tuple[bytes, int]:
     network = ip_network(prefix)
-    before = _MAPPED if network.version == 4 else b""
+    before = MAPPED if network.version == 4 else b""
     return before + network.network_address.packed, 8 * len(before) + network.prefixlen

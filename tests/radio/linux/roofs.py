@@ -47,6 +47,16 @@ class Roofs(dict):
         self[a].add(f"to-{b}{suffix}", settings)
         self[b].add(f"to-{a}{suffix}", settings)
 
+    def share(self, names, interface, settings):
+        """Puts these rooftops on one bridge, whose namespace it returns. Each one's port there is `at-NAME`."""
+        air = self.namespace()
+        air.run("ip link add air type bridge mcast_snooping 0", "ip link set air up")
+        for name in names:
+            self[name].namespace.join(interface, air, f"at-{name}")
+            self[name].add(interface, settings)
+            air.run(f"ip link set at-{name} master air")
+        return air
+
     def route(self, path, prefix=None, suffix=""):
         for here, there in pairwise(path):
             way = f"via {self[there].v4} dev to-{there}{suffix} onlink"

@@ -41,12 +41,7 @@ def test_a_fade_under_the_base_layer_is_measured_and_the_stream_preempted(roofs)
 @pytest.mark.parametrize(("home", "viewer"), ["ab", "ba"], ids=["from the hub", "to the hub"])
 def test_a_fade_behind_a_hubs_radio_preempts_only_its_own_stream(roofs, home, viewer):
     """Each station has its own queue, and a heavier stream runs between the hub a and the station c."""
-    air = roofs.namespace()
-    air.run("ip link add air type bridge mcast_snooping 0", "ip link set air up")
-    for name in "abc":
-        roofs[name].namespace.join("wlan0", air, f"at-{name}")
-        roofs[name].add("wlan0", "channel = 36\nmbps = 20")
-        air.run(f"ip link set at-{name} master air")
+    air = roofs.share("abc", "wlan0", "channel = 36\nmbps = 20")
     for here, there in "ab", "ba", "ac", "ca":
         roofs[here].namespace.run(f"ip route add {roofs[there].v4} via {roofs[there].v4} dev wlan0 onlink")
     roofs.start()

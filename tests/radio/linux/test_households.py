@@ -70,12 +70,7 @@ def test_a_household_cannot_have_its_relay_send_packets_ahead_of_base_layers(roo
 @pytest.mark.parametrize("version", ["v4", "v6"])
 def test_marks_from_a_relay_that_observes_count_only_for_the_streams_that_come_by_it(roofs, version, observers):
     """The relays a, which observes, and d, which may shape, share a channel with b. Beyond that is the viewer at c."""
-    air = roofs.namespace()
-    air.run("ip link add air type bridge mcast_snooping 0", "ip link set air up")
-    for name in "abd":
-        roofs[name].namespace.join("to-b", air, f"at-{name}")
-        roofs[name].add("to-b", "channel = 36\nmbps = 100\nlearn = false")
-        air.run(f"ip link set at-{name} master air")
+    roofs.share("abd", "to-b", "channel = 36\nmbps = 100\nlearn = false")
     roofs.wire("b", "c")
     roofs.route("abc"), roofs.route("db", roofs["c"].v4)
     roofs["b"].namespace.set("ipv6/conf/all/forwarding", 1)

@@ -1,6 +1,9 @@
 """Just enough eBPF to load a small classifier and share maps with it. See bpf(2) and RFC 9669.
 
 A program is a list of instructions and labels, so no compiler is needed where it runs.
+
+Relays and gates have no CAP_PERFMON, so the verifier is stricter. On Linux 6.1, a store of under eight bytes must not
+begin a word of the stack. On any, what is added to a pointer must have the same bounds on every path.
 """
 
 import ctypes
@@ -22,8 +25,6 @@ _ARRAY, _RECENT_HASH, _PREFIX_TRIE, _CLASSIFIER, _TCX_EGRESS = 2, 9, 11, 3, 47
 _SOCKET_FILTER, _ATTACH_BPF = 1, 50  # a kind of program, and a socket option
 _NO_PREALLOCATION, _MAPPABLE = 1, 1 << 10
 _LOG_BYTES = 1 << 16
-_LENGTH, _FROM_IP_HEADER = 0, 1  # a field of `struct __sk_buff`, and BPF_HDR_START_NET
-_HEADERS_BYTES = 128  # more than a link's header, an IP header and the ports
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -31,6 +32,14 @@ class Register(IntEnum):
     """R0 has results, R1 to R5 have arguments, R6 to R9 outlast a call, and the stack lies below `STACK`."""
 
     R0, R1, R2, R3, R4, R5, R6, R7, R8, R9, STACK = range(11)
+
+
+class SkBuff(IntEnum):
+    """The offsets of the fields of `struct __sk_buff`."""
+
+    LENGTH, DIRECTION, MARK, PROTOCOL, HAS_VLAN_TAG, PRIORITY, ARRIVED_BY, TC_INDEX = 0, 4, 8, 16, 20, 32, 36, 44
+    SEGMENTS = 164
+    SOCKET = 168  # A packet that is forwarded has none.
 
 
 class Helper(IntEnum):
@@ -102,30 +111,6 @@ def look_up(map_fd: int, key_offset: int, otherwise: str) -> Program:
 def update(map_fd: int, key_offset: int, value_offset: int) -> Program:
     value = point_at(Register.R3, value_offset)
     return [*_name_key(map_fd, key_offset), *value, compute(Register.R4, "=", 0), call(Helper.UPDATE)]
-
-
-def read_ip_header(packet: Register, size: int, stack_offset: int, otherwise: str) -> Program:
-    """Copies bytes from the start of the IP header to the stack. A program can use it once for each size.
-
-    Some drivers leave even the headers in pages. Those are then pulled into the linear part, which only tc can do.
-    """
-    pull, done = f"pull {size} bytes", f"has {size} bytes"
-    r0, r1, r2, r3, r4, r5, *_ = Register
-    place = compute(r1, "=", packet), compute(r2, "=", 0), *point_at(r3, stack_offset)
-    copy = *place, compute(r4, "=", size), compute(r5, "=", _FROM_IP_HEADER), call(Helper.LOAD_LINEAR)
-    return [
-        *copy,
-        jump_if(r0, "==", 0, done),
-        load(r2, 4, packet, _LENGTH),
-        jump_if(r2, "<=", _HEADERS_BYTES, pull),
-        compute(r2, "=", _HEADERS_BYTES),
-        pull,
-        compute(r1, "=", packet),
-        call(Helper.PULL_DATA),
-        *copy,
-        jump_if(r0, "!=", 0, otherwise),
-        done,
-    ]
 
 
 def _name_key(map_fd: int, key_offset: int) -> Program:

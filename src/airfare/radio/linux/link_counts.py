@@ -17,6 +17,7 @@ from airfare.radio.linux.ebpf import (
     Program,
     RecentMap,
     Register,
+    SkBuff,
     add_atomically,
     attach_to_socket,
     call,
@@ -33,7 +34,6 @@ from airfare.radio.linux.ebpf import (
 R0, R1, R2, R3, R4, R5, PACKET, BYTES, _, _, STACK = Register
 ENTRIES = 4096  # Each neighbour takes four.
 _EVERY_PROTOCOL = 3
-_LENGTH, _DIRECTION, _SEGMENTS = 0, 4, 164  # in `struct __sk_buff`
 # On the stack. The frame starts where its IP header will be aligned.
 _FRAME, _KEY, _NAME, _VALUE = -62, -80, -96, -104
 _ETHERNET_BYTES, _IPV4_BYTES, _IPV6_BYTES, _UDP_BYTES, _TCP_BYTES = 14, 20, 40, 8, 32
@@ -48,7 +48,7 @@ class LinkCounts:
         with ExitStack() as opened:
             self._map = opened.enter_context(closing(RecentMap(ENTRIES, key_bytes=16)))
             tap = opened.enter_context(socket.socket(socket.AF_PACKET, socket.SOCK_RAW, 0))
-            attach_to_socket(tap, _program(self._map.fd))
+            attach_to_socket(tap, counting_program(self._map.fd))
             tap.bind((interface, _EVERY_PROTOCOL))
             self.close = opened.pop_all().close
 
@@ -62,7 +62,7 @@ class LinkCounts:
         return None if mac is None else self._map.get(struct.pack("=QQ", mac, direction))
 
 
-def _program(map_fd: int) -> Program:
+def counting_program(map_fd: int) -> Program:
     place = point_at(R3, _FRAME)
     header = compute(R2, "=", 0), *place, compute(R4, "=", _ETHERNET_BYTES + _IPV6_BYTES)
     return [
@@ -71,7 +71,7 @@ def _program(map_fd: int) -> Program:
         *header,
         call(Helper.LOAD_FROM_FRAME),
         jump_if(R0, "!=", 0, "end"),
-        load(R1, 4, PACKET, _DIRECTION),
+        load(R1, 4, PACKET, SkBuff.DIRECTION),
         store(8, STACK, _KEY + 8, R1),
         jump_if(R1, "==", socket.PACKET_OUTGOING, "sent"),
         jump_if(R1, "!=", socket.PACKET_HOST, "end"),
@@ -95,8 +95,13 @@ def _program(map_fd: int) -> Program:
 def _note_neighbour(map_fd: int, mac_at: int, address_at: int) -> Program:
     """Puts its MAC address in the key. If the frame has a link-local address of its, that is mapped to the key."""
     return [
-        store(8, STACK, _KEY, 0),
-        *(step for at in (0, 2, 4) for step in (load(R1, 2, STACK, mac_at + at), store(2, STACK, _KEY + at, R1))),
+        compute(R2, "=", 0),
+        *(
+            step
+            for at in (0, 2, 4)
+            for step in (load(R1, 2, STACK, mac_at + at), compute(R2, "<<", 16), compute(R2, "|", R1))
+        ),
+        store(8, STACK, _KEY, R2),
         load(R1, 2, STACK, _IP - 2),
         jump_if(R1, "!=", _as_loaded(b"\x86\xdd"), "count"),
         load(R1, 2, STACK, address_at),
@@ -114,8 +119,8 @@ def _note_neighbour(map_fd: int, mac_at: int, address_at: int) -> Program:
 def _measure_frames() -> Program:
     """An offloaded packet stands for several frames, each with its own headers. Only one end may have merged them."""
     return [
-        load(BYTES, 4, PACKET, _LENGTH),
-        load(R2, 4, PACKET, _SEGMENTS),
+        load(BYTES, 4, PACKET, SkBuff.LENGTH),
+        load(R2, 4, PACKET, SkBuff.SEGMENTS),
         jump_if(R2, "<", 2, "measured"),
         compute(R3, "=", _ETHERNET_BYTES + _IPV4_BYTES + _UDP_BYTES),
         load(R4, 1, STACK, _IP + 9),

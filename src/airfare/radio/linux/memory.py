@@ -10,7 +10,7 @@ from collections.abc import Mapping
 from functools import cached_property, partial
 from ipaddress import ip_network
 
-from airfare.radio.linux import ebpf
+from airfare.radio.linux import ebpf, headers
 from airfare.radio.linux.datapath.bypass import Missed
 from airfare.radio.linux.datapath.channel import Channel
 from airfare.radio.linux.datapath.detour import Detour, index_of
@@ -143,5 +143,5 @@ def _close_all(descriptors: list[int]) -> None:
 
 def _key(prefix: str) -> tuple[bytes, int]:
     network = ip_network(prefix)
-    before = recall.MAPPED if network.version == 4 else b""
+    before = headers.MAPPED if network.version == 4 else b""
     return before + network.network_address.packed, 8 * len(before) + network.prefixlen

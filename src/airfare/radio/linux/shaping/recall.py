@@ -18,6 +18,7 @@ from airfare.radio.linux.ebpf import (
     Helper,
     Program,
     Register,
+    SkBuff,
     add_atomically,
     call,
     compute,
@@ -26,10 +27,10 @@ from airfare.radio.linux.ebpf import (
     load,
     look_up,
     point_at,
-    read_ip_header,
     store,
     update,
 )
+from airfare.radio.linux.headers import IPV4, copy_ipv4_address, copy_ipv6_address, read_header
 from airfare.radio.linux.shaping.classes import DROP, FRESH_LANES, LANES
 from airfare.radio.linux.shaping.lanes import CALL_BYTES
 from airfare.radio.linux.shaping.tickets import TICKETS
@@ -38,14 +39,12 @@ from airfare.radio.linux.shaping.unclassed import FLAG
 KEY_BYTES = 40  # two addresses, two ports and a protocol
 VALUE_BYTES = 40  # A verdict is a mark and a class. There are eight, by the mark's lowest bits, and then the last one.
 LEASE_NS, MISSED_BYTES, FORWARDED_BYTES = range(3)  # the words of an interface's state. The third counts those missed
-MAPPED = bytes(10) + b"\xff\xff"  # before an IPv4 address
 
 R0, R1, R2, R3, R4, R5, PACKET, VERDICT, DSCP, STATE, STACK = Register
-_LENGTH, _MARK, _PROTOCOL, _HAS_VLAN_TAG, _PRIORITY, _ARRIVED_BY, _TC_INDEX = 0, 8, 16, 20, 32, 36, 44  # `__sk_buff`'s
-_KEY, _HEADER, _VALUE, _INDEX, _WORD, _PREFIX = -40, -88, -128, -132, -136, -160  # on the stack
-_SOURCE, _DESTINATION, _PORTS, _TRANSPORT = _KEY, _KEY + 16, _KEY + 32, _KEY + 36
+# On the stack, where no short value begins a word.
+_KEY, _HEADER, _VALUE, _INDEX, _PREFIX, _WORD = -40, -88, -128, -132, -160, -164
+_SOURCE, _DESTINATION, _TRANSPORT, _PORTS = _KEY, _KEY + 16, _KEY + 33, _KEY + 36
 _LAST = 32  # in a value
-_IPV4, _IPV6 = socket.htons(0x0800), socket.htons(0x86DD)
 _ETHERNET_BYTES, _CHECKSUM_AT = 14, 10
 _DETOURED = MAJOR << 8 | MAJOR  # in the `tc_index` of a packet that has been through a detour
 _OURS = MAJOR << 16
@@ -68,7 +67,7 @@ def recalling_program(maps: Maps, *, is_detour: bool = False, entrance: int | No
     """For an interface, or its detour's device. It sends packets to the `entrance` if nftables has not."""
     return [
         compute(PACKET, "=", R1),
-        *([compute(R1, "=", _DETOURED), store(4, PACKET, _TC_INDEX, R1)] if is_detour else []),
+        *([compute(R1, "=", _DETOURED), store(4, PACKET, SkBuff.TC_INDEX, R1)] if is_detour else []),
         *_read_flow(),
         *_read_class("missed"),
         *_note(maps, "classed"),
@@ -93,45 +92,26 @@ def _passing() -> Program:
 def _read_flow() -> Program:
     """Fills the key and `DSCP`. A fragment counts as having no ports, since only the first has them."""
 
-    def copy(offset: int, to: int, words: int = 1, size: int = 4) -> Program:
-        pairs = ((load(R1, size, STACK, _HEADER + offset + at), store(4, STACK, to + at, R1)) for at in (0, 4, 8, 12))
-        return [each for pair in list(pairs)[:words] for each in pair]
+    def transport(at: int) -> Program:
+        return [load(R3, 1, STACK, _HEADER + at), store(1, STACK, _TRANSPORT, R3)]
 
-    return [
-        load(R1, 4, PACKET, _HAS_VLAN_TAG),  # A VLAN's packets never pass its parent's rules.
-        jump_if(R1, "!=", 0, "pass"),
-        *(store(8, STACK, at, 0) for at in range(_PREFIX, 0, 8)),
-        load(R1, 4, PACKET, _PROTOCOL),
-        jump_if(R1, "==", _IPV6, "ipv6"),
-        jump_if(R1, "!=", _IPV4, "pass"),
-        *read_ip_header(PACKET, 24, _HEADER, "pass"),
-        store(2, STACK, _DESTINATION + 10, 0xFFFF),
-        *copy(12, _SOURCE),
-        *copy(16, _DESTINATION + len(MAPPED)),
-        *copy(9, _TRANSPORT, size=1),
-        load(DSCP, 1, STACK, _HEADER + 1),
-        compute(DSCP, ">>", 2),
+    ipv4 = [
+        *copy_ipv4_address(_HEADER + 12, _SOURCE),
+        *copy_ipv4_address(_HEADER + 16, _DESTINATION),
+        *transport(9),
+        load(R2, 4, STACK, _HEADER + 20),
         load(R1, 2, STACK, _HEADER + 6),
         compute(R1, "&", socket.htons(0x3FFF)),
-        jump_if(R1, "!=", 0, "read"),
-        load(R2, 4, STACK, _HEADER + 20),
-        jump("ports"),
-        "ipv6",
-        *read_ip_header(PACKET, 44, _HEADER, "pass"),
-        *copy(8, _SOURCE, 4),
-        *copy(24, _DESTINATION, 4),
-        *copy(6, _TRANSPORT, size=1),
-        load(DSCP, 1, STACK, _HEADER),
-        compute(DSCP, "<<", 8),
-        load(R1, 1, STACK, _HEADER + 1),
-        compute(DSCP, "|", R1),
-        compute(DSCP, ">>", 6),
-        compute(DSCP, "&", 63),
-        load(R2, 4, STACK, _HEADER + 40),
-        "ports",
-        load(R1, 4, STACK, _TRANSPORT),
-        jump_if(R1, "==", socket.IPPROTO_TCP, "has ports"),
-        jump_if(R1, "!=", socket.IPPROTO_UDP, "read"),
+        jump_if(R1, "==", 0, "is whole"),
+        compute(R2, "=", 0),
+        "is whole",
+    ]
+    addresses = *copy_ipv6_address(_HEADER + 8, _SOURCE), *copy_ipv6_address(_HEADER + 24, _DESTINATION)
+    return [
+        *(store(8, STACK, at, 0) for at in range(_WORD - 4, 0, 8)),
+        *read_header(PACKET, _HEADER, DSCP, ipv4, [*addresses, *transport(6), load(R2, 4, STACK, _HEADER + 40)]),
+        jump_if(R3, "==", socket.IPPROTO_TCP, "has ports"),
+        jump_if(R3, "!=", socket.IPPROTO_UDP, "read"),
         "has ports",
         store(4, STACK, _PORTS, R2),
         "read",
@@ -143,7 +123,7 @@ def _read_class(otherwise: str) -> Program:
     return [
         *(
             each
-            for field, ours in ((_PRIORITY, _OURS), (_MARK, FLAG | _OURS))
+            for field, ours in ((SkBuff.PRIORITY, _OURS), (SkBuff.MARK, FLAG | _OURS))
             for each in (
                 load(VERDICT, 4, PACKET, field),
                 compute(R1, "=", VERDICT),
@@ -189,15 +169,15 @@ def _find_slot(to: Register) -> Program:
 def _count_miss(maps: Maps) -> Program:
     """A packet with both a mark and a class of the operator's may have passed the rules, and is left as it is."""
     return [
-        load(R1, 4, PACKET, _MARK),
+        load(R1, 4, PACKET, SkBuff.MARK),
         jump_if(R1, "==", 0, "count"),
         *_if_operators_class("pass", "count"),
         "count",
         *look_up(maps.state, _INDEX, "pass"),
         compute(STATE, "=", R0),
-        load(R1, 4, PACKET, _LENGTH),
+        load(R1, 4, PACKET, SkBuff.LENGTH),
         add_atomically(STATE, 8 * MISSED_BYTES, R1),
-        load(R2, 4, PACKET, _ARRIVED_BY),
+        load(R2, 4, PACKET, SkBuff.ARRIVED_BY),
         jump_if(R2, "==", 0, "counted"),
         jump_if(R2, ">=", FIRST_INDEX, "counted"),
         add_atomically(STATE, 8 * FORWARDED_BYTES, R1),
@@ -207,7 +187,7 @@ def _count_miss(maps: Maps) -> Program:
 
 def _if_operators_class(label: str, otherwise: str) -> Program:
     return [
-        load(R1, 4, PACKET, _PRIORITY),
+        load(R1, 4, PACKET, SkBuff.PRIORITY),
         compute(R1, ">>", 16),
         jump_if(R1, "==", 0, otherwise),
         jump_if(R1, "<", TICKETS.start >> 16, label),
@@ -238,15 +218,15 @@ def _recall(maps: Maps) -> Program:
 def _stop_short_of_a_fence(maps: Maps) -> Program:
     """Only nftables can send a packet through a fence, and without one a flood would fill the link beyond."""
     return [
-        load(R1, 4, PACKET, _ARRIVED_BY),
+        load(R1, 4, PACKET, SkBuff.ARRIVED_BY),
         jump_if(R1, ">=", FIRST_INDEX, "unfenced"),
-        load(R1, 4, PACKET, _LENGTH),
+        load(R1, 4, PACKET, SkBuff.LENGTH),
         jump_if(R1, "<=", CALL_BYTES, "unfenced"),
         compute(R1, "=", VERDICT),
         compute(R1, "&", 0xFFFF),
         jump_if(R1, "<", FRESH_LANES.start, "unfenced"),
         store(4, STACK, _PREFIX + 4, 128),
-        *(e for at in (0, 8) for e in (load(R1, 8, STACK, _DESTINATION + at), store(8, STACK, _PREFIX + 8 + at, R1))),
+        *copy_ipv6_address(_DESTINATION, _PREFIX + 8),
         *look_up(maps.fenced, _PREFIX + 4, "unfenced"),
         load(R1, 4, R0, 0),
         jump_if(R1, "==", 0, "unfenced"),
@@ -263,14 +243,14 @@ def _give_class() -> Program:
         compute(R2, "|", _OURS),
         *_if_operators_class("keeps its priority", "loses its priority"),
         "loses its priority",
-        store(4, PACKET, _PRIORITY, R2),
+        store(4, PACKET, SkBuff.PRIORITY, R2),
         "keeps its priority",
-        load(R1, 4, PACKET, _MARK),
+        load(R1, 4, PACKET, SkBuff.MARK),
         jump_if(R1, "!=", 0, "has a firewall mark"),
         compute(R1, "=", FLAG >> 24),
         compute(R1, "<<", 24),
         compute(R2, "|", R1),
-        store(4, PACKET, _MARK, R2),
+        store(4, PACKET, SkBuff.MARK, R2),
         "has a firewall mark",
     ]
 
@@ -296,8 +276,8 @@ def _give_mark() -> Program:
         "a tunnel",
         *unless_it_is_at(0, "classed"),
         "found",
-        load(R1, 4, PACKET, _PROTOCOL),
-        jump_if(R1, "==", _IPV4, "mark ipv4"),
+        load(R1, 4, PACKET, SkBuff.PROTOCOL),
+        jump_if(R1, "==", IPV4, "mark ipv4"),
         *flip(0, ">>", 2),
         *flip(1, "<<", 6),
         jump("write"),
@@ -315,9 +295,9 @@ def _give_mark() -> Program:
 
 def _divert(maps: Maps, entrance: int) -> Program:
     return [
-        load(R1, 4, PACKET, _ARRIVED_BY),
+        load(R1, 4, PACKET, SkBuff.ARRIVED_BY),
         jump_if(R1, ">=", FIRST_INDEX, "pass"),
-        load(R1, 4, PACKET, _TC_INDEX),  # A device of the operator's may have handed it back since.
+        load(R1, 4, PACKET, SkBuff.TC_INDEX),  # A device of the operator's may have handed it back since.
         jump_if(R1, "==", _DETOURED, "pass"),
         *look_up(maps.state, _INDEX, "pass"),
         compute(STATE, "=", R0),
