@@ -9,7 +9,7 @@ from airfare.client import Client, Sender
 from airfare.model.stream import State
 from airfare_lab.packets.rooftop import API
 from tests.gate.test_fail_open import bridge
-from tests.radio.linux.roofs import LADDER, PATIENCE_S, PORT, at_the_top, start, stream
+from tests.radio.linux.roofs import LADDER, PATIENCE_S, PORT, TOP, at_the_top, start, stream
 from tests.radio.linux.traffic import until
 
 pytestmark = pytest.mark.realtime
@@ -34,6 +34,32 @@ def test_a_fade_under_the_base_layer_is_measured_and_the_stream_preempted(roofs)
         seconds = (news.sent[0] - before) * 1200 / 125 / LADDER[0][0]
         print(f"it ran for {seconds:.1f} s more")
         assert seconds < 4
+
+    roofs.play("a", story)
+
+
+def test_a_lasting_fade_costs_base_packets_only_once_and_the_top_layer_returns_after_it(roofs):
+    air = bridge(roofs, "a", "b", "channel = 36\nmbps = 20")
+    roofs.route("ab"), roofs.route("ba")
+    roofs.start()
+
+    async def story(client):
+        async with at_the_top(client, "news", roofs["b"].v4) as sender:
+            news = roofs.traffic(roofs["a"].namespace, roofs["b"].namespace, roofs["b"].v4)
+            playing = asyncio.create_task(news.play(LADDER, lambda: sender.grant.kbps))
+            await asyncio.sleep(2)
+            air.run("tc qdisc change dev at-b root handle 1: tbf rate 3000kbit burst 9000 limit 1")
+            air.run("tc qdisc replace dev at-b parent 1:1 bfifo limit 60000")
+            await asyncio.sleep(5)
+            first = news.sent[0]
+            await asyncio.sleep(20)
+            assert 0 < sender.grant.kbps < TOP
+            air.run("tc qdisc change dev at-b root handle 1: tbf rate 20500kbit burst 50000 limit 1")
+            await until(lambda: sender.grant.kbps == TOP, "the top layer", 30)
+            await asyncio.sleep(2)
+            playing.cancel()
+        await asyncio.sleep(1)
+        assert not news.lost(0, range(first, news.sent[0]))
 
     roofs.play("a", story)
 
