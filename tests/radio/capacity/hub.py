@@ -8,6 +8,7 @@ from random import Random
 from airfare.protocol.constants import MAX_LOAD
 from airfare.protocol.ports import FENCES_MOVE_S, LinkUse
 from airfare.radio.capacity.delivery import Counts
+from airfare.radio.capacity.readings import Counters
 from airfare.radio.discovery import Self
 from airfare.radio.frames import HEADER_BYTES
 from airfare.radio.neighbourhood import Neighbourhood
@@ -37,11 +38,18 @@ class Link:
         self.sender, self.receiver, self.queue, self.ladder = sender, receiver, queue, ladder
         self.kbps = self.sent = self.queued = self.arrived = self.unsent = self.heard_at = self.resumes_at = 0
 
+    @property
+    def counters(self):
+        """As a Wi-Fi driver's. Its own packets take their part of the queue."""
+        backlog_bytes = self.queue.wait_s * 125 * min(self.kbps, self.queue.kbps)
+        totals = self.queued - backlog_bytes, self.sent - self.queued, backlog_bytes
+        return Counters(*(round(each / PACKET_BYTES) for each in totals))
+
 
 class Hub:
     """Each station has one stream. Earlier ones rank higher."""
 
-    def __init__(self, ladders, queue_bytes, *, is_shared, is_upward=False, seed=1):
+    def __init__(self, ladders, queue_bytes, *, is_shared, is_upward=False, has_counters=False, seed=1):
         stations, shared = [f"s{n}" for n in range(len(ladders))], Queue(queue_bytes)
         self._ends = {name: Neighbourhood(name, [bytes(16)], Random(name).randbytes) for name in ("hub", *stations)}
         self.links = [
@@ -52,6 +60,7 @@ class Hub:
         for name, end in self._ends.items():
             end.read_counts = lambda neighbour, name=name: self._counts(name, neighbour.says.name)
         self._random, self._serials, self._flying, self._steps = Random(seed), count(), [], 0
+        self._has_counters = has_counters
         self._plans = deque(maxlen=CUT_TICKS)
         self.run(6 + self._random.random())
 
@@ -98,7 +107,8 @@ class Hub:
         for name, end in self._ends.items():
             links = {link.receiver.encode(): link for link in self.links if link.sender == name}
             busy = {link.receiver: uses[link] for link in links.values() if link in uses}
-            for probe in end.learn(now, dict.fromkeys(end.neighbours, CLAIMED_KBPS), {}, busy):
+            counters = {link.receiver: link.counters for link in links.values() if self._has_counters}
+            for probe in end.learn(now, dict.fromkeys(end.neighbours, CLAIMED_KBPS), counters, busy):
                 self._send_probe(now, links[probe.to], probe)
 
     def _deliver(self, now):

@@ -80,6 +80,15 @@ def test_a_stream_that_a_flood_has_preempted_is_not_tried_again_until_the_flood_
     assert not hub.run(15) and hub.rates == [500]
 
 
+def test_a_wi_fi_card_does_not_try_a_preempted_stream_again_until_its_fade_ends():
+    hub = Hub([(4000,)], 200_000, is_shared=False, has_counters=True)
+    hub.links[0].queue.kbps = 3000
+    hub.run(15)
+    assert not hub.run(150) and hub.rates == [0]
+    hub.links[0].queue.kbps = CLAIMED_KBPS
+    assert not hub.run(15) and hub.rates == [4000]
+
+
 @pytest.mark.parametrize("burst_bytes", [300_000, 1_000_000, 2_000_000])
 def test_a_shapers_burst_that_has_filled_up_again_does_not_end_a_fade(burst_bytes):
     bridge = Bridge(60_000, burst_bytes=burst_bytes, is_only_link=True)
