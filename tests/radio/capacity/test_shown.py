@@ -16,6 +16,7 @@ class Flood:
 
     def __init__(self, true_kbps, stream_share):
         self.true_kbps, self.stream_share, self.wanted_kbps = true_kbps, stream_share, math.inf
+        self.unused_share = 0  # of the stream's
         self.shown, self.kbps, self.is_answered = ShownSpeed(), 0, True
         self._now = self._sent_bytes = self._wait_s = self._probed_wait_s = 0
 
@@ -25,13 +26,14 @@ class Flood:
         for _ in range(round(seconds / TICK_S)):
             self._now += TICK_S
             self._sent_bytes += self.kbps * TICK_S * 125 / PAYLOAD
-            self._wait_s = max(self._wait_s + (self.kbps / self.true_kbps + self.stream_share - 1) * TICK_S, 0)
+            used = self.stream_share - self.unused_share
+            self._wait_s = max(self._wait_s + (self.kbps / self.true_kbps + used - 1) * TICK_S, 0)
             longest_s = max(longest_s, self._wait_s)
             spare = 0.98 - 1.1 * self.stream_share
             is_full = self.kbps >= 0.85 * spare * min(self.shown.kbps, FIGURE_KBPS)
             reading, self._probed_wait_s = Reading(self._probed_wait_s, self.is_answered, 0), self._wait_s
             self.shown.wants_probes(self._now, Counts(round(self._sent_bytes), 0))
-            fenced = Fenced(is_full, 0, self.stream_share, 1 - self.stream_share, spare)
+            fenced = Fenced(is_full, 0, used, 1 - self.stream_share, spare)
             self.shown.step(self._now, reading, 0, fenced, 0)
             self.kbps = min(spare * min(self.shown.kbps, FIGURE_KBPS), self.shown.most_kbps(0), self.wanted_kbps)
         return longest_s
@@ -67,6 +69,15 @@ def test_what_a_link_has_sent_in_the_airtime_of_a_new_grant_no_longer_counts():
     flood.run(10)
     flood.stream_share, flood.wanted_kbps = 0.6, math.inf
     assert flood.run(30) < 0.06
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the steps count airtime that a stream is not using")
+def test_a_stream_that_begins_to_use_its_grant_finds_room_beside_a_download_that_has_met_no_limit():
+    flood = Flood(20_000, 0.6)
+    flood.unused_share, flood.wanted_kbps = 0.6, 18_000
+    flood.run(10)
+    flood.unused_share = 0
+    assert flood.run(1) < 0.06
 
 
 def test_downloads_have_their_speed_20_s_after_a_fade():
