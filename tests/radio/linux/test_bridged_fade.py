@@ -54,7 +54,7 @@ def test_a_lasting_fade_costs_base_packets_only_once_and_the_top_layer_returns_a
             first = news.sent[0]
             await asyncio.sleep(20)
             assert 0 < sender.grant.kbps < TOP
-            air.run("tc qdisc change dev at-b root handle 1: tbf rate 20500kbit burst 50000 limit 1")
+            air.run("tc qdisc change dev at-b root handle 1: tbf rate 20500kbit burst 50000 limit 60000")
             await until(lambda: sender.grant.kbps == TOP, "the top layer", 30)
             await asyncio.sleep(2)
             playing.cancel()
