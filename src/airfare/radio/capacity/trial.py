@@ -12,6 +12,7 @@ Padding leaves in pairs. The gap with which a pair arrives shows the link's own 
 import math
 from collections import deque
 from collections.abc import Callable
+from statistics import fmean
 from typing import NamedTuple
 
 from airfare.radio.capacity.delivery import PAYLOAD, Counts
@@ -168,6 +169,8 @@ class Trial:
         """The window bounds only the padding. The other packets that gather behind it must fit in the queue too."""
         beside_kbps, own_kbps, _, held = self.plan
         pair_s = 2 * PADDED_KBIT / max(beside_kbps + self._allowed_kbps, LEAST_KBPS)
+        if len(self._gaps_s) >= 2:  # Beside a rival, the link is far faster than its load.
+            pair_s = min(pair_s, 2 * fmean(gap_s for _, gap_s in self._gaps_s[-MANY_PAIRS:]))
         return max(min(SHORT_WAIT_S + pair_s, held.wait_s / 3, held.kbit / 3 / max(own_kbps, 1)), pair_s, LEAST_WAIT_S)
 
     def _judge(self, now: float) -> Outcome:
