@@ -32,7 +32,7 @@ After a fade, three streams have all their layers again in 3 to 17 s. A failed t
 Every packet has the same fate in both, since a bucket with tokens is a fast link. In the first history the stream must have its layers within 30 s, and a preempted one its base layer, so the relay must decide after finitely many bytes. Waiting breaks that promise, and an admitted stream cannot be refused.
 When the bucket runs out, the link does suddenly fall, which is the proved limit of a fade's first losses.
 
-The proof gives no size. A trial sends a ramp and then a second at three quarters of the link's figure, which is 2 to 3 MB at 20 Mbps. A longer one would fill the free air for longer after every fade.
+A reviewer accepted this only for a bucket that outlasts any trial which fits in those 30 s, so smaller ones stay a known issue. A trial sends a ramp and then a second at three quarters of the link's figure, which is 2 to 3 MB at 20 Mbps. A longer one would fill the free air for longer after every fade.
 
 ## Padding for downloads, which lost
 
@@ -54,10 +54,12 @@ A stream's trial has the same weakness, but needs only a layer's worth of paddin
 4. **A trial that finds less than the capacity may lower it.** Three stations that tried together each found a third. Only the pairs' speed lowers it now, and trials begin at random ticks.
 5. **A wait of 20 ms is early enough for downloads.** A shaper's burst hides another 20 ms, so they were four steps too far by then, and 6 of 208 base packets were lost.
 6. **Quicker probes would hasten the second cut of an overload.** They gained 0.05 s. The time goes to the 0.6 s that the first cut needs to reach the senders, and to the queue.
+7. **A queue surely holds two packets at the link's load.** Beside a rival, that was longer than the whole queue. The reviewer's 60 fresh cases had four with later losses on bridged radios. With the pairs' own gap in its place, they have one.
 
 ## What is left
 
 - A queue of under about 15 ms, or 15 kB among several relays, has no room for even a pair of padding from each.
+- A Wi-Fi card still raises upper layers on a chance. Six of those 60 cases, with queues of 150 kB or less and no demotion in the model, lose packets again.
 - The steps are of an interface's pace, so a flood that turns to an untried link can use what its busy links have shown. They also count airtime that a granted stream is not using.
 - A link's capacity counts other relays' loads at their own capacities. If those are far too low, it can be too high.
 - Nothing here shortens the first losses of a fade, except that a short queue is now judged by the whole channel's load.

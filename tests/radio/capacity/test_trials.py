@@ -64,6 +64,13 @@ def test_a_lasting_fade_costs_packets_only_once_and_every_layer_is_back_30_s_aft
     assert not hub.run(30) and hub.rates == [4000] * 3
 
 
+@pytest.mark.parametrize(("queue_bytes", "is_upward"), [(30_000, False), (60_000, True)])
+def test_trials_cost_no_packet_beside_a_rival_that_leaves_a_twentieth_of_the_air(queue_bytes, is_upward):
+    hub = Hub([LADDER] * 5, queue_bytes, is_shared=True, is_upward=is_upward)
+    hub.rival.kbps = (CLAIMED_KBPS - 1200) / HEADERS
+    assert max(hub.run(130)) < 2 * FIRST_LOSSES_S and any(hub.rates)
+
+
 def test_a_hubs_twelve_streams_have_all_their_layers_30_s_after_a_fade():
     hub = Hub([LADDER[:2]] * 12, 100_000, is_shared=True)
     hub.links[0].queue.kbps = 8000
@@ -97,6 +104,22 @@ def test_a_shapers_burst_that_has_filled_up_again_does_not_end_a_fade(burst_byte
     bridge.top_kbps = 500
     for _ in range(150):
         assert bridge.run(1) == 0 and bridge.capacity_kbps < 1.2 * 1500
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a burst outlasts a trial")
+def test_a_shapers_burst_of_5_megabytes_does_not_end_a_fade():
+    bridge = Bridge(60_000, burst_bytes=5_000_000, is_only_link=True)
+    bridge.true_kbps = 1500
+    bridge.run(30)
+    bridge.top_kbps = 500
+    assert all(bridge.run(1) == 0 and bridge.capacity_kbps < 1.2 * 1500 for _ in range(300))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a card's upper layers are tried by raising its capacity")
+def test_a_lasting_fade_costs_wi_fi_cards_with_a_short_queue_packets_only_once():
+    hub = Hub([LADDER] * 3, 60_000, is_shared=True, is_upward=True, has_counters=True)
+    hub.links[0].queue.kbps = 2500
+    assert max(hub.run(120)) < 2 * FIRST_LOSSES_S
 
 
 def test_an_idle_link_stays_slow_for_as_long_as_its_fade_lasts():
