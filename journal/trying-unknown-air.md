@@ -24,7 +24,7 @@ The first four rows are from the packet models in `tests/radio/capacity`, and th
 | the first flood from a radio that claims 200 Mbps for 20 | about 650 base packets lost | none |
 
 Downloads from a radio whose figure is true have the same rate after 6 s: 13,650 kbps, against 13,670 with `learn = false`. They take about 3 s to reach it, once in a relay's run.
-After a fade, three streams have all their layers again in 3 to 17 s. A failed trial keeps a queue of about 20 ms for a second or two, every 8 s.
+After a fade, three streams have all their layers again in 3 to 17 s. A failed trial keeps a queue of about 20 ms for a second or two, about every 8 s.
 
 ## What no design avoids
 
@@ -51,7 +51,7 @@ A stream's trial has the same weakness, but needs only a layer's worth of paddin
 1. **The group's other load can be added to what a trial carries.** Behind a station's own queue, a link of 400 kbps then showed 870, and its stream came back. Padding now leaves in pairs, whose gap caps the result.
 2. **Adding that load converges.** In full air it gained 5% a trial, and a preempted stream waited for minutes behind a lower rank. A link now takes its pairs' speed at once if that agrees with what it carried in the airtime that was left.
 3. **Packets that are on their way take no room.** The first probe's round trip included other trials' queue, so the window grew by as much. The wait is now subtracted.
-4. **A trial that finds less than the capacity may lower it.** Three stations that tried together each found a third. Only the pairs' speed lowers it now, and trials begin at random ticks.
+4. **A trial that finds less than the capacity may lower it.** Three stations that tried together each found a third. Only the pairs' speed lowers it now, and trials begin at random times over 4 s. With a mean of 0.6 s, they stayed in step in 2 runs of 8.
 5. **A wait of 20 ms is early enough for downloads.** A shaper's burst hides another 20 ms, so they were four steps too far by then, and 6 of 208 base packets were lost.
 6. **Quicker probes would hasten the second cut of an overload.** They gained 0.05 s. The time goes to the 0.6 s that the first cut needs to reach the senders, and to the queue.
 7. **A queue surely holds two packets at the link's load.** Beside a rival, that was longer than the whole queue. The reviewer's 60 fresh cases had four with later losses on bridged radios. With the pairs' own gap in its place, they have one.

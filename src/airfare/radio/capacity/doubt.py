@@ -6,7 +6,7 @@ from airfare.radio.capacity.trial import Held
 
 FIRST_GAP_S = 3.0  # from a cut to a trial
 GAIN_GAP_S = 0.3  # after a trial that has raised the capacity, for that to be used
-URGENT_GAP_S, LONGEST_GAP_S = 8.0, 60.0  # Each failure doubles the gap.
+LONGEST_GAP_S = 60.0  # Each failure doubles the gap.
 UNSEEN = Held()
 
 
@@ -15,8 +15,8 @@ class Doubt:
         self.held = held
         self._tried_at, self._gap_s = cut_at, FIRST_GAP_S
 
-    def is_due(self, now: float, *, is_urgent: bool) -> bool:
-        return now >= self._tried_at + (min(self._gap_s, URGENT_GAP_S) if is_urgent else self._gap_s)
+    def is_due(self, now: float, longest_gap_s: float = LONGEST_GAP_S) -> bool:
+        return now >= self._tried_at + min(self._gap_s, longest_gap_s)
 
     def note_trial(self, now: float, *, has_gained: bool) -> None:
         self._tried_at, self._gap_s = now, GAIN_GAP_S if has_gained else min(2 * self._gap_s, LONGEST_GAP_S)

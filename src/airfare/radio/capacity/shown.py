@@ -22,6 +22,7 @@ STEP, STEP_KBPS = 0.07, 250  # as a part of its rate, and besides. It takes a st
 WARY_STEP, NEAR = 0.4, 1.3  # Steps are this much of that, until it is this far past a speed that was its limit.
 CLEAR_S, QUEUED_S = 0.005, 0.015  # A step needs a shorter wait than the first. The second withdraws the latest steps.
 STEP_SHOWS_S = 0.8  # Those are the ones of this long, since a shaper's burst and the queue take some time to fill.
+TRY_GAP_S = 8.0  # at most, while its fence is full
 GAIN = 1.05  # A try that raises the speed by less has failed.
 LEAST_FREE = 0.1  # of the airtime. Others' figures may be too low, and must not make a link seem far faster than it is.
 SAFE = 0.85  # of the speed that an overload shows
@@ -99,7 +100,7 @@ class ShownSpeed:
         while self._steps and self._steps[0][0] < now - STEP_SHOWS_S:
             self._steps.popleft()
         if self.kbps < math.inf:
-            if wait_s <= CLEAR_S and fenced.is_full and self.is_busy and self._doubt.is_due(now, is_urgent=True):
+            if wait_s <= CLEAR_S and fenced.is_full and self.is_busy and self._doubt.is_due(now, TRY_GAP_S):
                 self._begin_try(now, free)
         elif wait_s > QUEUED_S and self._steps:
             self._end_try(now, self._steps[0][1] / free)

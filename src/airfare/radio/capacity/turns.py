@@ -10,8 +10,8 @@ from airfare.radio.capacity.health import Strain
 from airfare.radio.capacity.probes import Prober
 from airfare.radio.capacity.trial import Plan, Trial
 
-REST_S = 2.0  # after a failed trial, so that a hub in a lasting fade is not always trying some link
-CHANCE = 0.15  # that a due trial begins at a tick, since all the relays in one fade would otherwise try together
+REST_S = 1.0  # after a failed trial, so that a hub in a lasting fade is not always trying some link
+JITTER_S = 4.0  # at most, from when a trial is due. Relays that try together each find only a part of the free airtime.
 FRESH_S = 2.0  # For so long, the next trial may begin at a rate that the last one has carried with no wait.
 
 
@@ -30,6 +30,8 @@ class Turns:
         self._last = ""  # the neighbour whose link was tried last
         self._rests_until = self._ended_at = -math.inf
         self._free_kbps = 0.0
+        self._begins_at = math.inf
+        self._has_gained = False  # in the last trial
 
     def tick(self, now: float, uses: Mapping[str, LinkUse], nearby: Strain, *, is_queuing: bool) -> None:
         """`is_queuing` says whether an app's stream is, within two hops."""
@@ -46,14 +48,17 @@ class Turns:
             self._free_kbps = 0 if outcome.has_waited else outcome.padding_kbps
             if estimator := self._estimators.get(name):
                 others_kbps = self._others_kbps(name, trial.plan, uses)
-                has_gained = estimator.believe_trial(now, outcome, uses.get(name), others_kbps)
-                self._rests_until = now if has_gained else now + REST_S
+                self._has_gained = estimator.believe_trial(now, outcome, uses.get(name), others_kbps)
+                self._rests_until = now if self._has_gained else now + REST_S
 
     def _begin(self, now: float, uses: Mapping[str, LinkUse], nearby: Strain) -> None:
         plans = {name: each.plan_trial(now, uses.get(name), nearby) for name, each in self._estimators.items()}
         due = [(name <= self._last, name, plan) for name, plan in plans.items() if plan]
         is_fresh = now < self._ended_at + FRESH_S
-        if due and (is_fresh or self._random_bytes(1)[0] < 256 * CHANCE):
+        if due and math.isinf(self._begins_at):
+            self._begins_at = now if is_fresh and self._has_gained else now + JITTER_S * self._random_bytes(1)[0] / 256
+        if due and now >= self._begins_at:
+            self._begins_at = math.inf
             _, name, plan = min(due)
             trial = Trial(now, plan, self._free_kbps if is_fresh else 0)
             self._probers[name].begin(now, trial)
