@@ -111,6 +111,22 @@ def test_a_misfiled_household_that_answers_no_ping_is_found_and_an_innocent_one_
     roofs.play("a", story)
 
 
+def test_a_relay_and_gate_that_start_behind_a_full_queue_in_a_fade_drain_it(roofs):
+    hill = Hill(roofs)
+    set_mbps(roofs, "c", "d", 9)
+    transfers = hill.download(7, 8)
+    time.sleep(5)
+    roofs["a"].start_relay(), roofs["a"].start_gate()
+    wait(lambda: "South" in hill.links(), "the gate")
+
+    async def story(_):
+        await asyncio.sleep(6)
+        await expect_no_loss(roofs.traffic(roofs["a"].namespace, *hill.homes[7], 3478), CALL, 900, 0.06)
+        assert sum(await rates(transfers)) > 7000
+
+    roofs.play("a", story)
+
+
 def test_a_reload_that_moves_a_sector_loses_no_packet_of_a_call_and_keeps_what_was_learned(roofs):
     hill = Hill(roofs).start()
 

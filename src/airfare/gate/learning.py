@@ -31,6 +31,7 @@ WITNESS_S = 20.0  # for which a household is probed after it was last busy, sinc
 STATION_DELAY_S, STATION_S = 0.03, 5.0  # A household that waits so much longer than another is probed for so long.
 HANDOVER_S = 1.0  # for the relay to hear of a new link, and to take its own queue for that link away
 RESUMING_S = 0.3  # after a lapse, in which senders recover from meeting the gate's queues again
+COUNTING_S = 1.0  # more, before a link that seems idle is known to be
 FADE, SAME_FADE_S = 0.8, 60.0  # A link has faded below this share of its stated rate. Dips so close are one fade.
 DELAY_WEIGHT = 0.2  # of each round, in the delay that is reported
 
@@ -108,7 +109,8 @@ class Learning:
         if asked.answers and isinstance(node, Link):
             self._look_for_a_station(now, witness, delays.round_trip_s - asked.delays.round_trip_s)
         asked.answers.append((delays, witness))
-        witness.may_be_queued &= node in self._busy
+        if node in self._notes and now > max(self._notes[node].ready_at, self._counts_from + COUNTING_S):
+            witness.may_be_queued &= node in self._busy
         if asked.arrived is None and node in self._notes:
             asked.arrived = self._tree.totals(now, node, Direction.UP)
         self._waiting[node] = None

@@ -54,6 +54,10 @@ class Queue:
         self._places: list[_Place] | None = None  # for which it has been built
 
     @property
+    def is_built(self) -> bool:
+        return self._places is not None
+
+    @property
     def drops_packets(self) -> bool:
         """Whether its filters lead to a device that is gone or down. Asking needs no lock of the kernel's."""
         try:
