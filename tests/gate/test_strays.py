@@ -156,6 +156,22 @@ def test_households_that_answer_pings_with_no_delay_are_sent_no_train():
     assert not towers.trains
 
 
+@pytest.mark.parametrize("filed", [None, "south"])
+@pytest.mark.parametrize(
+    ("learn", "buffer_s", "real_kbps"), [(True, 0.05, 21_600), (True, 0.05, 8000), (False, 0.4, 21_600)]
+)
+def test_a_stray_that_answers_no_ping_is_found_behind_a_short_queue_or_on_a_link_that_does_not_learn(
+    filed, learn, buffer_s, real_kbps
+):
+    towers = Towers(*(replace(each, learn=learn) if each.name == "north" else each for each in HILL), jitter_s=0.002)
+    listed, _, [stray] = towers.add("north", 3), towers.add("south", 4, 0), misfile(towers, "north", filed)
+    stray.answers, towers.airs["north"][0].buffer_s = False, buffer_s
+    warm(towers).airs["north"][0].kbps = real_kbps
+    towers.run(60)
+    towers.run(10)
+    assert list(strays(towers).values()) == ["north"] and got_kbps(listed) / 3 > 0.85 * real_kbps / 4
+
+
 def crowded(filed, jitter_s):
     """Returns the least part of its rate that a modest household gets beside six strays, and the queue."""
     towers = Towers(*HILL, jitter_s=jitter_s)

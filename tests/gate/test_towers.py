@@ -90,8 +90,10 @@ def test_a_sectors_fade_is_told_from_its_towers_and_each_is_followed(roofs):
     roofs.play("a", story)
 
 
-@pytest.mark.parametrize("filed", ["South", ""], ids=["on another sector", "on no link"])
-def test_a_misfiled_household_that_answers_no_ping_is_found_and_an_innocent_one_is_left_alone(roofs, filed):
+@pytest.mark.parametrize(("filed", "queue_bytes"), [("South", 600_000), ("", 600_000), ("South", 50_000)])
+def test_a_misfiled_household_that_answers_no_ping_is_found_and_an_innocent_one_is_left_alone(
+    roofs, filed, queue_bytes
+):
     hill = Hill(roofs, filed=SECTORS | {8: filed, 10: filed})
     deaf = "ip daddr { 10.64.8.0/24, 10.64.10.0/24 } ip protocol icmp drop"
     for name in "de":
@@ -99,7 +101,7 @@ def test_a_misfiled_household_that_answers_no_ping_is_found_and_an_innocent_one_
     hill.start()
 
     async def story(client):
-        set_mbps(roofs, "c", "d", 8)
+        set_mbps(roofs, "c", "d", 8, queue_bytes)
         transfers, began = hill.download(7, 8, 10), time.monotonic()
         await until(lambda: "10.64.8.0/24" in roofs.status("a")["gate"]["report"].get("strays", ()), "the finding", 25)
         print(f"found after {time.monotonic() - began:.1f} s")

@@ -183,7 +183,7 @@ class Towers:
                 its_time_s = round(7000 + now + there_s, 3) if self._has_timestamps else None
                 heappush(self._answers, (now + there_s + back_s, next(self._order), question, now, its_time_s))
         for air, seconds in train_s.items():
-            air.queue_s += seconds
+            air.queue_s = min(air.queue_s + seconds, air.buffer_s)
 
     def _wait_s(self, airs):
         beyond_s = self.detour_s + self._jitter_s * self._draw.expovariate(1) if airs else 0
@@ -192,12 +192,13 @@ class Towers:
 
 def _send_a_train(airs, kbit, ends_s, taken_s):
     """Notes when the trains have left each queue, and how long they take there. A full queue drops the rest."""
-    head_s = tail_s = 0
+    queues_s = head_s = tail_s = 0
     for air in airs:
-        seconds = max(min(kbit / air.kbps, air.buffer_s - air.queue_s - taken_s[air]), 0)
-        kbit, head_s = seconds * air.kbps, max(head_s + air.queue_s, ends_s[air])
+        queues_s += air.queue_s
+        head_s = max(head_s, queues_s, ends_s[air])
+        seconds = max(min(kbit / air.kbps, tail_s + air.buffer_s - head_s), 0)
         ends_s[air] = tail_s = max(tail_s, head_s + seconds)
-        taken_s[air] += seconds
+        kbit, taken_s[air] = seconds * air.kbps, taken_s[air] + seconds
 
 
 def _behind_a_train_s(airs, ends_s):

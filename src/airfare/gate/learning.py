@@ -82,7 +82,7 @@ class Learning:
         notes: dict[Node, _Notes] = {
             link: self._notes.get(link) or _Notes(ready_at.get(link.hop.name, now + HANDOVER_S))
             for link in links
-            if link.hop.learns and link.is_in_use
+            if (link.hop.learns or link.hop.is_stated) and link.is_in_use
         }
         stations = (each for each in self._tree.stations if each.parent in notes and _needs_probes(now, each))
         self._notes = notes | {each: self._notes.get(each) or _Notes(now) for each in stations}
@@ -161,7 +161,7 @@ class Learning:
     def _before(self, node: Node) -> Link | None:
         """The nearest link toward the gate whose delay is being measured."""
         link = node.parent
-        while link and not (link in self._notes and link.panel.is_heard):
+        while link and not (link in self._notes and link.hop.learns and link.panel.is_heard):
             link = link.parent
         return link
 

@@ -32,18 +32,19 @@ COVER = 2  # The queue that a test needs, in trains
 MOST_IN_LINE, LINE_S = 16, 1.0  # suspects for one link, and for how long they are chosen
 FRESH_S = 0.15  # for which a link counts as having the queue that its last round showed
 LATELY_S = 10.0  # for which suspects are still tried after that
-HIDDEN_S = 120.0  # likewise, if that queue may still be there
 APART_S = 0.25  # between the trains to one suspect, and between the tests on one link
 TWINS = 30  # pairs of probes, from which their jitter is known
 ANSWERED_S = 1.0  # after which a trial is judged, beyond the delay of the link's queue
 SCREENS = 2  # A suspect goes on to the next stage, or is cleared, once its screenings lean one way by so many.
 LEAST_TESTS, MOST_TESTS = 6, 60
 CROSSES, LEAST_SPREAD = 0.5, 0.3  # A score above the first suggests a stray. The second is for a calm link.
+UNSURE = 0.05  # A screening whose score is so near that shows nothing, as when the queue was full.
+STANDING_S = 1.0  # A queue that lasts so long may be full.
 MOST_SCORE = 3  # either way, so that one hiccup decides nothing
 CONVICTS, ACQUITS = 14, -3  # logarithms of the odds that it is one
 FASTER = 1.25  # A test can make a queue in a link only if those before it are so many times as fast.
 FEW = 2  # households. A link that has no more may have been given only strays
-FIRST_REST_S, REST_GROWTH = 10.0, 4  # after a verdict, until the suspect is tried on that link again
+REST_S, REST_GROWTH, FOUND_REST_GROWTH = 5.0, 2, 6  # Each verdict lengthens the time until the case is tried again.
 KEPT_S = 1800.0  # after the last evidence, since a link that is held to its rate shows no more
 
 
@@ -67,7 +68,7 @@ class _Case:
 
     tried_at: float = -math.inf
     rests_until: float = -math.inf
-    rest_s: float = FIRST_REST_S
+    rest_s: float = REST_S
     pings: int = 0  # those that have put it there, less those that have not
     signs: int = 0  # likewise, of the trains that have screened it
     tests: int = 0  # with those that have shown nothing
@@ -103,6 +104,7 @@ class _Inquiry:
     own: Delays
     twins_s: deque[float] = field(default_factory=lambda: deque(maxlen=TWINS))  # between probes with no train between
     queued_at: float = -math.inf
+    clear_at: float = -math.inf
     tried_at: float = -math.inf
     tested_at: float = -math.inf
     cases: dict[Household, _Case] = field(default_factory=dict)
@@ -116,8 +118,11 @@ class _Inquiry:
     def is_awake(self, now: float, household: Household) -> bool:
         return household not in self.cases or now >= self.cases[household].rests_until
 
+    def is_standing(self, now: float) -> bool:
+        return self.is_hidden or now > self.clear_at + STANDING_S
+
     def is_open(self, now: float) -> bool:
-        return now < self.queued_at + (HIDDEN_S if self.is_hidden else LATELY_S)
+        return self.is_hidden or now < self.queued_at + LATELY_S
 
     @property
     def is_hidden(self) -> bool:
@@ -140,6 +145,7 @@ class _Trial(NamedTuple):
     first: Round
     covered: Round  # after the train to the witness, if there is one
     after: Round
+    control: Round  # after one more train to the witness, if the queue may have had no room for the suspect's
 
 
 class Strays:
@@ -154,9 +160,9 @@ class Strays:
         """Takes each round that has shown a stated link's own delay."""
         if (is_queued := _is_queued(link, own)) or link in self._inquiries:
             _, witness = min(finished.answers, key=lambda each: each[0].round_trip_s)
-            inquiry = self._inquiries.setdefault(link, _Inquiry(now, witness, finished.delays, own))
+            inquiry = self._inquiries.setdefault(link, _Inquiry(now, witness, finished.delays, own, clear_at=now))
             inquiry.seen_at, inquiry.witness, inquiry.whole, inquiry.own = now, witness, finished.delays, own
-            inquiry.queued_at = now if is_queued else inquiry.queued_at
+            inquiry.queued_at, inquiry.clear_at = (now, inquiry.clear_at) if is_queued else (inquiry.queued_at, now)
 
     def step(self, now: float) -> list[tuple[str, ...]]:
         """Returns the households that must be placed again."""
@@ -166,7 +172,7 @@ class Strays:
             del found[key]
         trials, self._trials = self._trials, []
         for trial in trials:
-            if now < trial.due_at and not trial.after.answers:
+            if now < trial.due_at and not trial.control.answers:
                 self._trials.append(trial)
             elif self._judge(now, trial):
                 moved.append(trial.household.listed.prefixes)
@@ -180,7 +186,10 @@ class Strays:
         """One trial, which must be sent in this order and with no pause. The links take turns."""
         lately = (each for each in self._inquiries.items() if each[1].is_open(now))
         for link, inquiry in sorted(lately, key=lambda each: each[1].tried_at):
-            if now < inquiry.seen_at + FRESH_S and (household := self._next_suspect(now, link, inquiry)):
+            nearer = (self._inquiries.get(each) for each in link.way() if each is not link)
+            if now > inquiry.seen_at + FRESH_S or any(each and each.is_standing(now) for each in nearer):
+                continue  # That link's rate is not known, and it may be the slower one.
+            if household := self._next_suspect(now, link, inquiry):
                 yield from self._try(now, household, link, inquiry)
                 return
 
@@ -189,6 +198,7 @@ class Strays:
             inquiry.line, inquiry.lined_up_at = self._line_up(now, link, inquiry), now
         is_queued = _is_queued(link, inquiry.own)
         is_full = is_queued or inquiry.is_hidden or any(each.is_testing for each in link.capacities)
+        is_full &= not inquiry.is_standing(now) or now >= inquiry.tested_at + APART_S
         can_test = is_queued or FASTER * link.capacities[0].kbps < _nearer_kbps(link)
         for household in inquiry.line:
             case = inquiry.cases.get(household) or _Case()
@@ -219,13 +229,13 @@ class Strays:
     def _try(self, now: float, household: Household, link: Link, inquiry: _Inquiry) -> Iterator[Probe]:
         case, witness = inquiry.cases.setdefault(household, _Case()), inquiry.witness
         case.tried_at = inquiry.tried_at = now
-        inquiry.tested_at = now if case.is_likely else inquiry.tested_at
+        inquiry.tested_at = now if case.is_likely or inquiry.is_standing(now) else inquiry.tested_at
         packets = self._train_packets(link, household, inquiry) * (not case.needs_pings(now, household))
         train_s, nearer_s = (packets * PACKET_KBIT / kbps for kbps in (self._whole_kbps(link), _nearer_kbps(link)))
         case.spread = max(inquiry.jitter_s / train_s, LEAST_SPREAD) if packets else case.spread
-        twin, first, covered, after = (Round(Totals(now, 0, 0), 1) for _ in range(4))
+        twin, first, covered, after, control = (Round(Totals(now, 0, 0), 1) for _ in range(5))
         yield from (Probe(witness, link, each) for each in ((twin, first) if packets else (first,)))
-        if case.is_likely and _down_s(inquiry.own) < COVER * train_s and not inquiry.is_hidden:
+        if case.is_likely and _down_s(inquiry.own) < COVER * train_s and not inquiry.is_standing(now):
             yield from (_train(witness, link, covered, COVER * packets), Probe(witness, link, covered))
         else:
             covered = first
@@ -234,8 +244,12 @@ class Strays:
         else:
             household.witness.ask(now)
             yield Probe(household.witness, household.link, after)
+        if packets and (case.is_likely or inquiry.is_standing(now)):
+            yield from (_train(witness, link, control, packets), Probe(witness, link, control))
+        else:
+            control = after
         due_at, nearer = now + inquiry.whole.round_trip_s + ANSWERED_S, inquiry.whole.beyond(inquiry.own)
-        rounds = twin, first, covered, after
+        rounds = twin, first, covered, after, control
         self._trials.append(_Trial(due_at, household, link, case, nearer, train_s, nearer_s, case.is_likely, *rounds))
 
     def _whole_kbps(self, link: Link) -> float:
@@ -260,14 +274,15 @@ class Strays:
         _note_evidence(trial)
         if (verdict := case.verdict) is None:
             return False
-        case.rests_until, case.rest_s = now + case.rest_s, min(REST_GROWTH * case.rest_s, KEPT_S / 2)
+        case.rest_s = min(case.rest_s * (FOUND_REST_GROWTH if verdict is _Verdict.BEHIND else REST_GROWTH), KEPT_S / 2)
+        case.rests_until = now + case.rest_s
         case.pings, case.signs, case.tests, case.scores = 0, SCREENS * (verdict is _Verdict.BEHIND), 0, []
         for witness in witnesses_behind(link) if verdict is _Verdict.BEHIND else ():
             witness.recall_baseline()
         if link is household.link and key in found:
             if verdict is _Verdict.ELSEWHERE:
                 del found[key]
-                case.rest_s = FIRST_REST_S
+                case.rest_s = REST_S
                 return True
             found[key] = found[key]._replace(until=now + KEPT_S)
         elif verdict is _Verdict.BEHIND and _may_hold(now, link, household):
@@ -294,22 +309,23 @@ def _train(witness: Witness, link: Link, asked: Round, packets: int) -> Probe:
 
 
 def _note_evidence(trial: _Trial) -> None:
-    if not (trial.first.answers and trial.covered.answers and trial.after.answers):
+    if not (trial.first.answers and trial.covered.answers and trial.after.answers and trial.control.answers):
         return
     case, first, covered, after = trial.case, trial.first.delays, trial.covered.delays, trial.after.delays
     own, made_s = first.beyond(trial.nearer), _wait_s(first, covered)
     if not trial.train_s:
-        if _is_queued(trial.link, own) and case.pings < SCREENS:
+        if trial.link.capacities[0].is_a_queue(own.round_trip_s) and case.pings < SCREENS:
             case.pings += 1 if after.round_trip_s > first.round_trip_s - own.round_trip_s / 2 else -1
         return
     case.tests += trial.is_test
     train_s = max(trial.train_s, made_s / COVER)
-    score = _wait_s(covered, after) / train_s
+    control_s = train_s if trial.control is trial.after else min(_wait_s(after, trial.control.delays), train_s)
+    score = CROSSES + (_wait_s(covered, after) - CROSSES * control_s) / train_s
     cover_s = _down_s(own) + max(COVER * (train_s - trial.nearer_train_s), 0) * (trial.covered is not trial.first)
     if trial.is_test and trial.nearer_train_s - cover_s < CROSSES * train_s:
         case.scores.append(min(max(score, -MOST_SCORE), MOST_SCORE))
     elif not case.is_likely:
-        case.signs += 1 if score > CROSSES else -1
+        case.signs += (score > CROSSES + UNSURE) - (score < CROSSES - UNSURE)
 
 
 def _nearer_kbps(link: Link) -> float:
@@ -342,7 +358,7 @@ def _use_kbps(household: Household) -> float:
 def _is_probed(now: float, household: Household) -> bool:
     """Whether it answers for its own link. Only then is its round trip with no queue known."""
     hop = household.link.hop
-    is_asked = hop.is_stated and hop.learns and not (hop.router or household.is_stray)
+    is_asked = hop.is_stated and not (hop.router or household.is_stray)
     return is_asked and household.witness.is_answering(now)
 
 

@@ -42,11 +42,11 @@ def viewer_at_the_end(roofs, names):
     return address
 
 
-def set_mbps(roofs, here, there, mbps):
+def set_mbps(roofs, here, there, mbps, queue_bytes=600_000):
     """Gives a link one deep queue that knows no priorities, as a closed radio has."""
     router, device = roofs[here].namespace, f"to-{there}"
     router.run(f"ip link set {device} gso_max_segs 1")
-    bucket, queue_bytes = token_bucket(1000 * mbps, 600_000)
+    bucket, queue_bytes = token_bucket(1000 * mbps, queue_bytes)
     router.run(f"tc qdisc replace dev {device} root handle 1: {bucket} limit {queue_bytes}")
 
 
