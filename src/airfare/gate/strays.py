@@ -7,6 +7,7 @@ train crosses the link, the second probe waits for it. The suspect need not answ
 A slower link on the way would delay that probe too, unless the probe makes up the time behind a queue in the tested
 link. So a test first makes such a queue, with a train to the witness. That costs airtime on a link that is short of it,
 so suspects are screened first: by whether a ping to them meets the link's queue, and then by a train alone.
+A full queue would drop the suspect's train. So a last train, to the witness, shows how much room there was.
 """
 
 import math
@@ -39,7 +40,7 @@ SCREENS = 2  # A suspect goes on to the next stage, or is cleared, once its scre
 LEAST_TESTS, MOST_TESTS = 6, 60
 CROSSES, LEAST_SPREAD = 0.5, 0.3  # A score above the first suggests a stray. The second is for a calm link.
 UNSURE = 0.05  # A screening whose score is so near that shows nothing, as when the queue was full.
-STANDING_S = 1.0  # A queue that lasts so long may be full.
+STANDING_S = 1.0  # A link whose queue lasts so long is slower than the gate knows.
 MOST_SCORE = 3  # either way, so that one hiccup decides nothing
 CONVICTS, ACQUITS = 14, -3  # logarithms of the odds that it is one
 FASTER = 1.25  # A test can make a queue in a link only if those before it are so many times as fast.
@@ -105,6 +106,7 @@ class _Inquiry:
     twins_s: deque[float] = field(default_factory=lambda: deque(maxlen=TWINS))  # between probes with no train between
     queued_at: float = -math.inf
     clear_at: float = -math.inf
+    deepest_s: float = 0  # that its queue has been
     tried_at: float = -math.inf
     tested_at: float = -math.inf
     cases: dict[Household, _Case] = field(default_factory=dict)
@@ -120,6 +122,9 @@ class _Inquiry:
 
     def is_standing(self, now: float) -> bool:
         return self.is_hidden or now > self.clear_at + STANDING_S
+
+    def may_overflow(self, added_s: float) -> bool:
+        return self.is_hidden or self.own.round_trip_s > max(self.deepest_s - added_s, QUEUED_S)
 
     def is_open(self, now: float) -> bool:
         return self.is_hidden or now < self.queued_at + LATELY_S
@@ -163,6 +168,7 @@ class Strays:
             inquiry = self._inquiries.setdefault(link, _Inquiry(now, witness, finished.delays, own, clear_at=now))
             inquiry.seen_at, inquiry.witness, inquiry.whole, inquiry.own = now, witness, finished.delays, own
             inquiry.queued_at, inquiry.clear_at = (now, inquiry.clear_at) if is_queued else (inquiry.queued_at, now)
+            inquiry.deepest_s = max(inquiry.deepest_s, own.round_trip_s)
 
     def step(self, now: float) -> list[tuple[str, ...]]:
         """Returns the households that must be placed again."""
@@ -188,7 +194,7 @@ class Strays:
         for link, inquiry in sorted(lately, key=lambda each: each[1].tried_at):
             nearer = (self._inquiries.get(each) for each in link.way() if each is not link)
             if now > inquiry.seen_at + FRESH_S or any(each and each.is_standing(now) for each in nearer):
-                continue  # That link's rate is not known, and it may be the slower one.
+                continue
             if household := self._next_suspect(now, link, inquiry):
                 yield from self._try(now, household, link, inquiry)
                 return
@@ -198,7 +204,7 @@ class Strays:
             inquiry.line, inquiry.lined_up_at = self._line_up(now, link, inquiry), now
         is_queued = _is_queued(link, inquiry.own)
         is_full = is_queued or inquiry.is_hidden or any(each.is_testing for each in link.capacities)
-        is_full &= not inquiry.is_standing(now) or now >= inquiry.tested_at + APART_S
+        is_full &= not inquiry.may_overflow(TRAIN_S) or now >= inquiry.tested_at + APART_S
         can_test = is_queued or FASTER * link.capacities[0].kbps < _nearer_kbps(link)
         for household in inquiry.line:
             case = inquiry.cases.get(household) or _Case()
@@ -229,13 +235,16 @@ class Strays:
     def _try(self, now: float, household: Household, link: Link, inquiry: _Inquiry) -> Iterator[Probe]:
         case, witness = inquiry.cases.setdefault(household, _Case()), inquiry.witness
         case.tried_at = inquiry.tried_at = now
-        inquiry.tested_at = now if case.is_likely or inquiry.is_standing(now) else inquiry.tested_at
         packets = self._train_packets(link, household, inquiry) * (not case.needs_pings(now, household))
         train_s, nearer_s = (packets * PACKET_KBIT / kbps for kbps in (self._whole_kbps(link), _nearer_kbps(link)))
         case.spread = max(inquiry.jitter_s / train_s, LEAST_SPREAD) if packets else case.spread
         twin, first, covered, after, control = (Round(Totals(now, 0, 0), 1) for _ in range(5))
         yield from (Probe(witness, link, each) for each in ((twin, first) if packets else (first,)))
-        if case.is_likely and _down_s(inquiry.own) < COVER * train_s and not inquiry.is_standing(now):
+        if (
+            case.is_likely
+            and _down_s(inquiry.own) < COVER * train_s
+            and not inquiry.may_overflow((COVER + 1) * train_s)
+        ):
             yield from (_train(witness, link, covered, COVER * packets), Probe(witness, link, covered))
         else:
             covered = first
@@ -244,7 +253,8 @@ class Strays:
         else:
             household.witness.ask(now)
             yield Probe(household.witness, household.link, after)
-        if packets and (case.is_likely or inquiry.is_standing(now)):
+        if packets and (case.is_likely or inquiry.may_overflow(TRAIN_S)):
+            inquiry.tested_at = now
             yield from (_train(witness, link, control, packets), Probe(witness, link, control))
         else:
             control = after
@@ -318,8 +328,8 @@ def _note_evidence(trial: _Trial) -> None:
             case.pings += 1 if after.round_trip_s > first.round_trip_s - own.round_trip_s / 2 else -1
         return
     case.tests += trial.is_test
-    train_s = max(trial.train_s, made_s / COVER)
-    control_s = train_s if trial.control is trial.after else min(_wait_s(after, trial.control.delays), train_s)
+    control_s = trial.train_s if trial.control is trial.after else _wait_s(after, trial.control.delays)
+    train_s = max(trial.train_s, made_s / COVER, control_s)
     score = CROSSES + (_wait_s(covered, after) - CROSSES * control_s) / train_s
     cover_s = _down_s(own) + max(COVER * (train_s - trial.nearer_train_s), 0) * (trial.covered is not trial.first)
     if trial.is_test and trial.nearer_train_s - cover_s < CROSSES * train_s:
