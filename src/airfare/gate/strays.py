@@ -14,13 +14,25 @@ import math
 from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from enum import Enum, auto
 from itertools import islice, takewhile
-from statistics import stdev
 from typing import NamedTuple
 
 from airfare.gate.capacity import JITTER_TIMES, LEAST_KBPS, QUEUED_S
 from airfare.gate.delays import Delays, Round, Totals, Witness
+from airfare.gate.evidence import (
+    COVER,
+    FOUND_REST_GROWTH,
+    LEAST_SPREAD,
+    REST_GROWTH,
+    REST_S,
+    SCREENS,
+    Case,
+    Trial,
+    Verdict,
+    down_s,
+    note_evidence,
+    wait_s,
+)
 from airfare.gate.nodes import Household, Link, witnesses_behind
 from airfare.gate.shares import HEADROOM
 from airfare.gate.tree import Found, Tree
@@ -29,23 +41,15 @@ PACKET_KBIT = 10  # of a train, with its headers
 TRAIN_S = 0.012  # that a train takes a link at most, beyond the probes' jitter
 SCREEN_USE_S, TEST_USE_S = 0.05, 0.15  # of the suspect's own use, at most, since its radio may be slow
 LEAST_TRAIN_S, MOST_PACKETS = 0.001, 128
-COVER = 2  # The queue that a test needs, in trains
 MOST_IN_LINE, LINE_S = 16, 1.0  # suspects for one link, and for how long they are chosen
 FRESH_S = 0.15  # for which a link counts as having the queue that its last round showed
 LATELY_S = 10.0  # for which suspects are still tried after that
 APART_S = 0.25  # between the trains to one suspect, and between the tests on one link
 TWINS = 30  # pairs of probes, from which their jitter is known
 ANSWERED_S = 1.0  # after which a trial is judged, beyond the delay of the link's queue
-SCREENS = 2  # A suspect goes on to the next stage, or is cleared, once its screenings lean one way by so many.
-LEAST_TESTS, MOST_TESTS = 6, 60
-CROSSES, LEAST_SPREAD = 0.5, 0.3  # A score above the first suggests a stray. The second is for a calm link.
-UNSURE = 0.05  # A screening whose score is so near that shows nothing, as when the queue was full.
 STANDING_S = 1.0  # A link whose queue lasts so long is slower than the gate knows.
-MOST_SCORE = 3  # either way, so that one hiccup decides nothing
-CONVICTS, ACQUITS = 14, -3  # logarithms of the odds that it is one
 FASTER = 1.25  # A test can make a queue in a link only if those before it are so many times as fast.
 FEW = 2  # households. A link that has no more may have been given only strays
-REST_S, REST_GROWTH, FOUND_REST_GROWTH = 5.0, 2, 6  # Each verdict lengthens the time until the case is tried again.
 KEPT_S = 1800.0  # after the last evidence, since a link that is held to its rate shows no more
 
 
@@ -56,43 +60,6 @@ class Probe(NamedTuple):
     link: Link
     round: Round
     packets: int = 0
-
-
-class _Verdict(Enum):
-    BEHIND = auto()
-    ELSEWHERE = auto()
-
-
-@dataclass(slots=True)
-class _Case:
-    """Whether one household is behind one link."""
-
-    tried_at: float = -math.inf
-    rests_until: float = -math.inf
-    rest_s: float = REST_S
-    pings: int = 0  # those that have put it there, less those that have not
-    signs: int = 0  # likewise, of the trains that have screened it
-    tests: int = 0  # with those that have shown nothing
-    scores: list[float] = field(default_factory=list)  # of its tests: 1 if the train has crossed the link, 0 if not
-    spread: float = LEAST_SPREAD  # by which they are taken to vary at least
-
-    @property
-    def is_likely(self) -> bool:
-        return self.signs >= SCREENS
-
-    def needs_pings(self, now: float, household: Household) -> bool:
-        return self.pings < SCREENS and not self.is_likely and _is_probed(now, household)
-
-    @property
-    def verdict(self) -> _Verdict | None:
-        if min(self.pings, self.signs) <= -SCREENS or self.tests > MOST_TESTS:
-            return _Verdict.ELSEWHERE
-        if len(self.scores) < LEAST_TESTS:
-            return None
-        odds = sum(each - CROSSES for each in self.scores) / max(stdev(self.scores), self.spread) ** 2
-        if odds > CONVICTS:
-            return _Verdict.BEHIND
-        return _Verdict.ELSEWHERE if odds < ACQUITS else None
 
 
 @dataclass(slots=True)
@@ -109,7 +76,7 @@ class _Inquiry:
     deepest_s: float = 0  # that its queue has been
     tried_at: float = -math.inf
     tested_at: float = -math.inf
-    cases: dict[Household, _Case] = field(default_factory=dict)
+    cases: dict[Household, Case] = field(default_factory=dict)
     line: list[Household] = field(default_factory=list)  # of the suspects to try next
     lined_up_at: float = -math.inf
 
@@ -135,31 +102,13 @@ class _Inquiry:
         return self.witness.detour_s > QUEUED_S
 
 
-class _Trial(NamedTuple):
-    """A screening or a test. The rounds are probes to the link's witness, but `after` can be a ping to the suspect."""
-
-    due_at: float
-    household: Household
-    link: Link
-    case: _Case
-    nearer: Delays  # in the links before it
-    train_s: float  # that the link would take at least for the suspect's train, if there is one
-    nearer_train_s: float  # that the links before it would take
-    is_test: bool
-    twin: Round  # just before the first
-    first: Round
-    covered: Round  # after the train to the witness, if there is one
-    after: Round
-    control: Round  # after one more train to the witness, if the queue may have had no room for the suspect's
-
-
 class Strays:
     def __init__(self, tree: Tree) -> None:
         self._tree = tree
         self._suspects: list[Household] | None = None  # in this step, the busiest first
         self._suspects_kbps = 0.0
         self._inquiries: dict[Link, _Inquiry] = {}
-        self._trials: list[_Trial] = []
+        self._trials: list[Trial] = []
 
     def note(self, now: float, link: Link, finished: Round, own: Delays) -> None:
         """Takes each round that has shown a stated link's own delay."""
@@ -207,14 +156,15 @@ class Strays:
         is_full &= not inquiry.may_overflow(TRAIN_S) or now >= inquiry.tested_at + APART_S
         can_test = is_queued or FASTER * link.capacities[0].kbps < _nearer_kbps(link)
         for household in inquiry.line:
-            case = inquiry.cases.get(household) or _Case()
-            if case.is_likely:
+            case = inquiry.cases.get(household) or Case()
+            if case.needs_tests:
                 is_due = can_test and now >= inquiry.tested_at + APART_S
             else:
-                is_due = is_queued if case.needs_pings(now, household) else is_full and now >= case.tried_at + APART_S
+                is_due = is_queued if _needs_pings(now, case, household) else is_full and now >= case.tried_at + APART_S
+                is_due &= is_queued or household.link is not link
             if is_due:
                 inquiry.line.remove(household)
-                inquiry.line.insert(0 if case.is_likely else len(inquiry.line), household)
+                inquiry.line.insert(0 if case.needs_tests else len(inquiry.line), household)
                 return household
         return None
 
@@ -229,20 +179,21 @@ class Strays:
         least_kbps = LEAST_TRAIN_S / SCREEN_USE_S * self._whole_kbps(link)
         noticeable = takewhile(lambda each: _use_kbps(each) >= least_kbps, self._suspects)
         possible = (each for each in noticeable if inquiry.is_awake(now, each) and _may_hold(now, link, each))
-        likely = [each for each in inquiry.line if each in inquiry.cases and inquiry.cases[each].is_likely]
+        likely = [each for each in inquiry.line if each in inquiry.cases and inquiry.cases[each].needs_tests]
         return list(islice(dict.fromkeys([*likely, *islice(possible, MOST_IN_LINE)]), MOST_IN_LINE))
 
     def _try(self, now: float, household: Household, link: Link, inquiry: _Inquiry) -> Iterator[Probe]:
-        case, witness = inquiry.cases.setdefault(household, _Case()), inquiry.witness
+        case, witness = inquiry.cases.setdefault(household, Case()), inquiry.witness
         case.tried_at = inquiry.tried_at = now
-        packets = self._train_packets(link, household, inquiry) * (not case.needs_pings(now, household))
+        case.is_found = household.link is link
+        packets = self._train_packets(link, household, inquiry) * (not _needs_pings(now, case, household))
         train_s, nearer_s = (packets * PACKET_KBIT / kbps for kbps in (self._whole_kbps(link), _nearer_kbps(link)))
         case.spread = max(inquiry.jitter_s / train_s, LEAST_SPREAD) if packets else case.spread
         twin, first, covered, after, control = (Round(Totals(now, 0, 0), 1) for _ in range(5))
         yield from (Probe(witness, link, each) for each in ((twin, first) if packets else (first,)))
         if (
-            case.is_likely
-            and _down_s(inquiry.own) < COVER * train_s
+            case.needs_tests
+            and down_s(inquiry.own) < COVER * train_s
             and not inquiry.may_overflow((COVER + 1) * train_s)
         ):
             yield from (_train(witness, link, covered, COVER * packets), Probe(witness, link, covered))
@@ -253,49 +204,53 @@ class Strays:
         else:
             household.witness.ask(now)
             yield Probe(household.witness, household.link, after)
-        if packets and (case.is_likely or inquiry.may_overflow(TRAIN_S)):
+        if packets and (case.needs_tests or inquiry.may_overflow(TRAIN_S)):
             inquiry.tested_at = now
             yield from (_train(witness, link, control, packets), Probe(witness, link, control))
         else:
             control = after
         due_at, nearer = now + inquiry.whole.round_trip_s + ANSWERED_S, inquiry.whole.beyond(inquiry.own)
         rounds = twin, first, covered, after, control
-        self._trials.append(_Trial(due_at, household, link, case, nearer, train_s, nearer_s, case.is_likely, *rounds))
+        self._trials.append(Trial(due_at, household, link, case, nearer, train_s, nearer_s, case.needs_tests, *rounds))
 
     def _whole_kbps(self, link: Link) -> float:
         """The most that it may be carrying, if all the suspects are behind it."""
         return min(link.capacities[0].most_kbps, link.capacities[0].kbps + self._suspects_kbps)
 
     def _train_packets(self, link: Link, household: Household, inquiry: _Inquiry) -> int:
-        seconds, use_s = TRAIN_S + inquiry.jitter_s, TEST_USE_S if inquiry.cases[household].is_likely else SCREEN_USE_S
+        case = inquiry.cases[household]
+        seconds, use_s = (
+            TRAIN_S + inquiry.jitter_s,
+            TEST_USE_S if case.needs_tests or case.is_found else SCREEN_USE_S,
+        )
         filed = (each for each in household.link.way() if each.hop.is_stated or not each.parent)
         kbps = min(self._whole_kbps(link), *(each.capacities[0].kbps for each in filed))
         kbit = min(seconds * kbps, use_s * _use_kbps(household), MOST_PACKETS * PACKET_KBIT)
         return math.ceil(kbit / PACKET_KBIT)
 
-    def _judge(self, now: float, trial: _Trial) -> bool:
+    def _judge(self, now: float, trial: Trial) -> bool:
         """Returns whether the household must move."""
         case, household, link = trial.case, trial.household, trial.link
         found, key = self._tree.found, household.listed.prefixes
         if now < case.rests_until or key not in self._tree.households:
             return False
         if trial.twin.answers and trial.first.answers and link in self._inquiries:
-            self._inquiries[link].twins_s.append(_wait_s(trial.twin.delays, trial.first.delays))
-        _note_evidence(trial)
+            self._inquiries[link].twins_s.append(wait_s(trial.twin.delays, trial.first.delays))
+        note_evidence(trial)
         if (verdict := case.verdict) is None:
             return False
-        case.rest_s = min(case.rest_s * (FOUND_REST_GROWTH if verdict is _Verdict.BEHIND else REST_GROWTH), KEPT_S / 2)
+        case.rest_s = min(case.rest_s * (FOUND_REST_GROWTH if verdict is Verdict.BEHIND else REST_GROWTH), KEPT_S / 2)
         case.rests_until = now + case.rest_s
-        case.pings, case.signs, case.tests, case.scores = 0, SCREENS * (verdict is _Verdict.BEHIND), 0, []
-        for witness in witnesses_behind(link) if verdict is _Verdict.BEHIND else ():
+        case.pings, case.signs, case.tests, case.scores = 0, 0, 0, []
+        for witness in witnesses_behind(link) if verdict is Verdict.BEHIND else ():
             witness.recall_baseline()
         if link is household.link and key in found:
-            if verdict is _Verdict.ELSEWHERE:
+            if verdict is Verdict.ELSEWHERE:
                 del found[key]
                 case.rest_s = REST_S
                 return True
             found[key] = found[key]._replace(until=now + KEPT_S)
-        elif verdict is _Verdict.BEHIND and _may_hold(now, link, household):
+        elif verdict is Verdict.BEHIND and _may_hold(now, link, household):
             self._move(now, household, link)
             return True
         return False
@@ -318,39 +273,8 @@ def _train(witness: Witness, link: Link, asked: Round, packets: int) -> Probe:
     return Probe(witness, link, asked, packets)
 
 
-def _note_evidence(trial: _Trial) -> None:
-    if not (trial.first.answers and trial.covered.answers and trial.after.answers and trial.control.answers):
-        return
-    case, first, covered, after = trial.case, trial.first.delays, trial.covered.delays, trial.after.delays
-    own, made_s = first.beyond(trial.nearer), _wait_s(first, covered)
-    if not trial.train_s:
-        if trial.link.capacities[0].is_a_queue(own.round_trip_s) and case.pings < SCREENS:
-            case.pings += 1 if after.round_trip_s > first.round_trip_s - own.round_trip_s / 2 else -1
-        return
-    case.tests += trial.is_test
-    control_s = trial.train_s if trial.control is trial.after else _wait_s(after, trial.control.delays)
-    train_s = max(trial.train_s, made_s / COVER, control_s)
-    score = CROSSES + (_wait_s(covered, after) - CROSSES * control_s) / train_s
-    cover_s = _down_s(own) + max(COVER * (train_s - trial.nearer_train_s), 0) * (trial.covered is not trial.first)
-    if trial.is_test and trial.nearer_train_s - cover_s < CROSSES * train_s:
-        case.scores.append(min(max(score, -MOST_SCORE), MOST_SCORE))
-    elif not case.is_likely:
-        case.signs += (score > CROSSES + UNSURE) - (score < CROSSES - UNSURE)
-
-
 def _nearer_kbps(link: Link) -> float:
     return min((each.capacities[0].kbps for each in link.way() if each is not link), default=math.inf)
-
-
-def _wait_s(earlier: Delays, later: Delays) -> float:
-    """A round trip is measured more finely than a timestamp is, but a queue on the way back would hide a train."""
-    if earlier.down_s is not None and later.down_s is not None and earlier.up_s > QUEUED_S:
-        return later.down_s - earlier.down_s
-    return later.round_trip_s - earlier.round_trip_s
-
-
-def _down_s(delays: Delays) -> float:
-    return delays.round_trip_s if delays.down_s is None else delays.down_s
 
 
 def _is_queued(link: Link, own: Delays) -> bool:
@@ -370,6 +294,10 @@ def _is_probed(now: float, household: Household) -> bool:
     hop = household.link.hop
     is_asked = hop.is_stated and not (hop.router or household.is_stray)
     return is_asked and household.witness.is_answering(now)
+
+
+def _needs_pings(now: float, case: Case, household: Household) -> bool:
+    return case.pings < SCREENS and not case.needs_tests and _is_probed(now, household)
 
 
 def _is_a_suspect(now: float, household: Household, troubled: set[Link]) -> bool:
