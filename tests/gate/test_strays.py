@@ -172,6 +172,16 @@ def test_a_stray_that_answers_no_ping_is_found_behind_a_short_queue_or_on_a_link
     assert list(strays(towers).values()) == ["north"] and got_kbps(listed) / 3 > 0.85 * real_kbps / 4
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its flood leaves the queue no room for a train")
+def test_a_stray_that_answers_no_ping_and_is_sent_a_flood_starves_nobody():
+    towers = Towers(*(replace(each, learn=False) if each.name == "north" else each for each in HILL))
+    listed, [stray] = towers.add("north", 3, 600), misfile(towers, "north", None, kbps=28_000)
+    stray.answers = stray.slows_down = False
+    warm(towers).run(60)
+    towers.run(10)
+    assert got_kbps(listed) > 0.9 * 1800
+
+
 def crowded(filed, jitter_s):
     """Returns the least part of its rate that a modest household gets beside six strays, and the queue."""
     towers = Towers(*HILL, jitter_s=jitter_s)
