@@ -4,13 +4,15 @@ import asyncio
 import math
 import time
 from contextlib import AsyncExitStack, ExitStack, asynccontextmanager, suppress
+from unittest.mock import Mock
 
+import aiohttp
 import msgspec
 import pytest
 from aiohttp import web
 
-from airfare.client import Client, Rejected, Sender
-from airfare.client.feed import STANDING_S, Connection, Pace, Pauses, Subscription
+from airfare.client import Client, Rejected, Sender, Unreachable
+from airfare.client.feed import BURST, CROWDS_ATTEMPTS, STANDING_S, Connection, Pace, Pauses, Subscription
 from airfare.model.following import MAX_ORDER_BYTES, Bulletin, Order
 from airfare.model.stream import MAX_NAME_BYTES, Grant, Refresh, Reply, Result, State
 from airfare.serving import serving
@@ -379,5 +381,46 @@ def test_heartbeats_that_keep_arriving_a_second_old_renew_no_rate(play, monkeypa
                     await home.tell(alive=True, open_s=99 + time.monotonic() - began)
                 await asyncio.sleep(0.05)
             assert changes.get_nowait().state is State.STALLED
+
+    play(story)
+
+
+@pytest.mark.parametrize(("subscriptions", "expected"), [(1, 1), (BURST, CROWDS_ATTEMPTS)])
+def test_a_crowd_of_senders_is_woken_only_after_several_failed_connections(subscriptions, expected, monkeypatch):
+    attempts = []
+
+    async def refuse():
+        attempts.append(None)
+        raise aiohttp.ClientConnectorError(Mock(), ConnectionRefusedError())
+
+    async def story():
+        connection = Connection(refuse, Pauses(), after_failure=True, pace=Pace())
+        crowd = [Subscription(f"s{n}") for n in range(subscriptions)]
+        for each in crowd:
+            connection.join(each, Refresh(each.stream))
+            await each.next()
+        for each in crowd:
+            with pytest.raises(Unreachable):
+                await each.next()
+
+    monkeypatch.setattr("airfare.client.errors.RETRY_S", 0)
+    asyncio.run(story())
+    assert len(attempts) == expected
+
+
+def test_a_pause_of_the_senders_own_process_does_not_slow_their_return(play, monkeypatch):
+    async def story(home, client):
+        with ExitStack() as stack:
+            crowd = [stack.enter_context(client.feed.subscribe(Refresh(f"s{n}"), math.inf)) for n in range(BURST)]
+            await home.subscribed()
+            monkeypatch.setattr("airfare.client.feed.QUIET_S", 0.3)
+            await home.tell({1: active("s0", 1)}, alive=True)
+            with suppress(Unreachable):
+                while not isinstance(await crowd[0].next(), Grant):
+                    pass
+                time.sleep(0.4)
+                while await crowd[0].next():
+                    pass
+            assert client.feed._connection.next_pace == Pace()
 
     play(story)
