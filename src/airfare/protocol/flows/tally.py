@@ -27,17 +27,22 @@ class Tally:
     def __init__(self, describe: Callable[[Flow], Crossing]) -> None:
         self._describe = describe
         self._crossings: dict[Flow, Crossing] = {}
+        self._states: dict[Flow, tuple[int, int, Standing]] = {}  # all of a flow that counts here, and can change
         self._counted: dict[Flow, LinkSums] = {}
         self._sums: dict[tuple[Peer | None, int], LinkSums] = {}  # by next hop and channel
         self._to_describe: dict[Flow, None] = {}
         self._to_count: dict[Flow, None] = {}
 
     def on_changed(self, flow: Flow) -> None:
-        if flow.next_hop and flow.next_hop != flow.relay:
+        if not flow.next_hop or flow.next_hop == flow.relay:
+            return
+        wish = flow.ask.wish
+        if (state := (flow.layers, wish.top, wish.standing)) != self._states.get(flow):
+            self._states[flow] = state
             self._to_describe[flow] = self._to_count[flow] = None
 
     def on_closed(self, flow: Flow) -> None:
-        for flows in self._crossings, self._to_describe, self._to_count:
+        for flows in self._crossings, self._states, self._to_describe, self._to_count:
             flows.pop(flow, None)
         if flow in self._counted:
             self._replace(flow, self._counted.pop(flow), NOTHING)

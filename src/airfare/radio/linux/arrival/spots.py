@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from airfare.model.stream import Packets
 from airfare.protocol.ports import RouteQuery
-from airfare.radio.linux.datapath.elements import Encoder, encoder_for
+from airfare.radio.linux.datapath.elements import encoder_for
 from airfare.radio.linux.datapath.ruleset import MESH, Chain, Ruleset
 from airfare.radio.linux.forwarding import parse_address
 from airfare.radio.linux.kernel import Address, Network
@@ -143,11 +143,21 @@ def _name(tally: Tally) -> str:
 
 
 @lru_cache(256)
-def _encoder(tally: Tally) -> Encoder:
-    return encoder_for(tally.declaration)
+def _types(tally: Tally) -> str:
+    return tally.declaration.partition(";")[0]
 
 
-class Spot(Struct, frozen=True, cache_hash=True):
+_shared_tally = lru_cache(256)(Tally)
+
+
+@lru_cache(16)
+def _spelled(types: str, fields: tuple[object, ...]) -> tuple[str, bytes]:
+    """Most of a stream's spots are the same element of different sets, and are made together."""
+    text = " . ".join(map(str, fields))
+    return text, encoder_for(types).key(text)
+
+
+class Spot(Struct, frozen=True, cache_hash=True, gc=False):
     """One element of one set, and so one counter."""
 
     tally: Tally
@@ -157,8 +167,7 @@ class Spot(Struct, frozen=True, cache_hash=True):
 
     @classmethod
     def of(cls, tally: Tally, *fields: object) -> Self:
-        text = " . ".join(map(str, fields))
-        return cls(tally, tally.name, text, _encoder(tally).key(text))
+        return cls(tally, tally.name, *_spelled(_types(tally), fields))
 
 
 class Key(Struct, frozen=True, cache_hash=True):
@@ -200,7 +209,7 @@ class Key(Struct, frozen=True, cache_hash=True):
         if point is Point.RETURNED:
             return Spot.of(Tally(point, self.to.version, self.to.max_prefixlen), self.to)
         prefix = self.destination
-        tally = Tally(point, prefix.version, prefix.prefixlen, bool(self.protocol), self.side, sources)
+        tally = _shared_tally(point, prefix.version, prefix.prefixlen, bool(self.protocol), self.side, sources)
         return Spot.of(tally, self, *fields)
 
 
