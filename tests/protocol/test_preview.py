@@ -1,4 +1,4 @@
-"""A relay that has lost its disk fetches its ledger while its radio looks around, and decides nothing meanwhile."""
+"""A relay reads a lost or a long ledger from its replicas while its radio looks around, and decides nothing."""
 
 import pytest
 
@@ -43,6 +43,21 @@ def test_a_gateway_has_its_ledger_before_its_first_survey_and_has_only_read_it()
         )
     simulation.run_until(BACK_AT + SETTLE_S + 0.01)
     assert simulation.relay("g")._roles.zones.debts.memory is Memory.NONE, "what it has fetched is no kept disk"
+    simulation.run_until(BACK_AT + SETTLE_S + 1)
+    assert {simulation.grant(each.stream).state for each in starts} == {State.ACTIVE}
+
+
+def test_a_gateway_with_a_long_ledger_reads_its_replicas_early_and_still_owes_the_seats_on_its_disk():
+    starts = [start(8, "g" + roof, f"s{n}") for n, roof in enumerate(ROOFS)]
+    simulation = Simulation(valley(*starts, *off("g", 15, BACK_AT), duration_s=26), SETTLING)
+    remember_stops(simulation, 1000)
+    simulation.run_until(BACK_AT - 0.1)
+    topics = topics_sent_by(simulation, "g")
+    simulation.run_until(BACK_AT + SETTLE_S - 0.01)
+    assert topics == {Topic.LEDGER}
+    assert not simulation.relay("g").ready
+    simulation.run_until(BACK_AT + SETTLE_S + 0.01)
+    assert simulation.relay("g")._roles.zones.debts.memory is Memory.SAVED
     simulation.run_until(BACK_AT + SETTLE_S + 1)
     assert {simulation.grant(each.stream).state for each in starts} == {State.ACTIVE}
 

@@ -1,4 +1,7 @@
-"""Lets a relay that has lost its disk fetch its ledger while its radio is still looking for neighbours.
+"""Lets a relay read its replicas while its radio is still looking for neighbours, if that is much work.
+
+One that has lost its disk fetches its ledger. One with a long ledger fetches what it lacks. Its neighbours also learn
+of its restart, and so have let go of its old flows by the time that it needs their attention.
 
 A survey from that time may lack a rival or a replica, so nothing may be decided on it. The ledger sees every link as
 down, and so only reads. No other role hears anything, and the relay starts afresh at its first whole survey.
