@@ -3,9 +3,16 @@
 import math
 from heapq import heappop, heappush
 
+from airfare.protocol.encoding import Value
 from airfare.protocol.ledger import constants as c
 from airfare.protocol.ledger.book import Book
 from airfare.protocol.ledger.facts import Id, Row
+
+
+class _Plan(Value, frozen=True, order=True):
+    due: float  # when the row is forgotten
+    id: Id
+    date: float  # of its end
 
 
 class Expiry:
@@ -13,8 +20,8 @@ class Expiry:
 
     def __init__(self, book: Book) -> None:
         self._book = book
-        self._ending: dict[Id, tuple[float, float]] = {}  # the date of each row's end, and when it is forgotten
-        self._heap: list[tuple[float, Id]] = []
+        self._ending: dict[Id, _Plan] = {}
+        self._heap: list[_Plan] = []
         self.dormant: dict[Id, None] = {}  # oldest first
         self._refusals: dict[Id, None] = {}  # of those. They make room first, since they protect no confirmed change
         self._swept_at = -math.inf
@@ -28,7 +35,8 @@ class Expiry:
             is_dormant, is_over = row.is_dormant, self._book.is_over(row)
             if is_dormant != (row.id in self.dormant) or not is_over:
                 self._drop(row.id)
-            if is_over and self._ending.get(row.id, (None,))[0] != (ended_at := self._date_of(row)):
+            plan, ended_at = self._ending.get(row.id), self._date_of(row) if is_over else 0
+            if is_over and not (plan and plan.date == ended_at):
                 age_s = self._book.uptime - ended_at if row.ended_at and not row.is_live else 0
                 self._plan(row, now - age_s + (c.DORMANT_S if is_dormant else c.REMEMBER_S))
 
@@ -41,17 +49,17 @@ class Expiry:
             self._forget(next(iter(self._refusals or self.dormant)), now)
         if now >= self._swept_at + c.FORGETTING_GAP_S:
             last_swept_at, left = self._swept_at, c.STEP_ROWS
-            while self._heap and self._heap[0][0] + c.LAST_READ_S <= now:
+            while self._heap and self._heap[0].due + c.LAST_READ_S <= now:
                 if not left:
                     self._swept_at = last_swept_at
                     return now
-                (due, id), left = heappop(self._heap), left - 1
-                if id in self._ending and self._ending[id][1] == due:
+                plan, left = heappop(self._heap), left - 1
+                if plan.id in self._ending and self._ending[plan.id].due == plan.due:
                     self._swept_at = now
-                    self._forget(id, now)
+                    self._forget(plan.id, now)
         if not self._heap:
             return math.inf
-        due = self._heap[0][0]
+        due = self._heap[0].due
         return due if due > now else max(due + c.LAST_READ_S, self._swept_at + c.FORGETTING_GAP_S)
 
     def _forget(self, id: Id, now: float) -> None:
@@ -64,14 +72,14 @@ class Expiry:
         return row.ended_at if row.is_dormant else self._book.skew.corrected(row.ended_at)
 
     def _plan(self, row: Row, due: float) -> None:
-        self._ending[row.id] = self._date_of(row), due
-        heappush(self._heap, (due, row.id))
+        plan = self._ending[row.id] = _Plan(due, row.id, self._date_of(row))
+        heappush(self._heap, plan)
         if row.is_dormant:
             self.dormant[row.id] = None
             if not row.claim.is_admitted:
                 self._refusals[row.id] = None
         if len(self._heap) > 2 * len(self._ending) + c.MAX_DORMANT:
-            self._heap = sorted((due, id) for id, (_, due) in self._ending.items())
+            self._heap = sorted(self._ending.values())
 
     def _drop(self, id: Id) -> None:
         self._ending.pop(id, None)
