@@ -7,6 +7,7 @@ import pytest
 from airfare.model.stream import Cap, Result, Start, State, Stop, Stream
 from airfare.protocol.constants import RESUME_S
 from airfare.protocol.ledger.constants import FOUNDING_S, REMEMBER_S
+from airfare.protocol.ledger.fetches import Fetches
 from airfare.protocol.ledger.pipe import batches
 from airfare.protocol.ports import Send, Write
 from airfare.protocol.relay import Relay
@@ -138,6 +139,17 @@ def test_a_restarted_gateway_opens_its_streams_paths_before_it_takes_in_its_stop
     assert simulation.relay("g").ended_streams < 1000
     wait(simulation, 1)
     assert simulation.relay("g").ended_streams == 10_001
+
+
+def test_a_home_that_is_slow_to_read_one_replicas_rows_does_not_ask_another_for_them(monkeypatch):
+    simulation = Simulation(valley(*off("g", FAULT_AT, FAULT_AT + 1, "empty"), duration_s=FAULT_AT + 15))
+    remember_stops(simulation, 20_000)
+    simulation.run_until(FAULT_AT)
+    simulation.slow_down(SlowProcessor("g", FAULT_AT + 0.5, call_s=3 * CALL_S))
+    read, on_learned = Counter(), Fetches.on_learned
+    monkeypatch.setattr(Fetches, "on_learned", lambda self, row: (read.update([row.id]), on_learned(self, row)))
+    simulation.finish()
+    assert Counter(read.values()) == {1: 20_001}
 
 
 def test_a_start_founds_no_panel_while_the_replicas_are_still_sending_a_lost_ledger():

@@ -91,6 +91,8 @@ class Conversation:
                 self._unread = [bucket for bucket in message.digests if self._may_lack_rows_of(bucket)]
             elif isinstance(message, Sent):
                 self._fetches.on_sent()
+        if pipe.has_unread:
+            self._fetches.on_unread()
         if pipe.received // (WINDOW // 4) > windows:
             pipe.confirm(pipe.received)
         self._ask_for_rows()

@@ -39,6 +39,10 @@ class Fetches:
         if self._unanswered and self._facts.rows.get(row.id) == row:
             self._unanswered[0].matches[row.id[1]] = self._facts.changed_at[row.id]
 
+    def on_unread(self) -> None:
+        """Takes in that its rows are waiting for the home. To ask another for them would only slow the home further."""
+        self._moved_at = self._clock.awake
+
     def on_sent(self) -> None:
         """Takes in that the oldest request has been answered."""
         if self._unanswered:
