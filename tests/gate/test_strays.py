@@ -174,10 +174,12 @@ def test_a_stray_that_answers_no_ping_is_found_behind_a_short_queue_or_on_a_link
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its flood leaves the queue no room for a train")
 def test_a_stray_that_answers_no_ping_and_is_sent_a_flood_starves_nobody():
-    towers = Towers(*(replace(each, learn=False) if each.name == "north" else each for each in HILL))
-    listed, [stray] = towers.add("north", 3, 600), misfile(towers, "north", None, kbps=28_000)
+    towers = Towers(*(replace(each, learn=False) if each.name == "north" else each for each in HILL), jitter_s=0.01)
+    listed, [stray] = towers.add("north", 3, 600), misfile(towers, "north", "hill", kbps=6500)
     stray.answers = stray.slows_down = False
-    warm(towers).run(60)
+    towers.airs["north"][0].buffer_s = 1.5
+    warm(towers).airs["north"][0].kbps = 5000
+    towers.run(60)
     towers.run(10)
     assert got_kbps(listed) > 0.9 * 1800
 
