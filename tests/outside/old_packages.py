@@ -11,7 +11,7 @@ import random
 import socket
 import sys
 from collections import Counter
-from contextlib import AbstractContextManager, suppress
+from contextlib import AbstractContextManager, ExitStack, suppress
 from functools import partial
 from pathlib import Path
 from unittest import mock
@@ -143,16 +143,25 @@ async def download(stage: Stage, routers: Packaged, relay: str, kbits: Counter[i
             await asyncio.sleep(1 / 20)
 
 
-async def kill_while_migrating(stage: Stage, routers: Packaged, relay: str) -> None:
-    """The old programs are killed. Then the new relay is, each time at a later write, until it has migrated."""
+async def kill_while_migrating(stage: Stage, routers: Packaged, relay: str, outage: ExitStack) -> None:
+    """The old programs are killed. Then the new relay is, each time at a later write, until it has migrated.
+
+    One that has migrated may have little to write, and carries streams until its kill. That time is no outage.
+    """
     await routers.kill(relay)
     starts = write = 0
     while routers.migrations(relay) == starts:
         starts, write = starts + 1, write + stage.rng.randint(2, 4)
         strace = f"strace -Df -o /dev/null -e trace=pwrite64 -e inject=pwrite64:signal=KILL:when={write}"
         process = await routers.start(relay, "relay", *strace.split())
-        with suppress(TimeoutError):  # One that has migrated may have little to write.
-            await asyncio.wait_for(process.wait(), GAP_S)
+        kill_at = stage.now() + GAP_S
+        while process.returncode is None and stage.now() < kill_at and not await listens(routers.ports[relay]):
+            await asyncio.sleep(0.05)
+        if process.returncode is None and stage.now() < kill_at:
+            outage.close()
+            with suppress(TimeoutError):
+                await asyncio.wait_for(process.wait(), kill_at - stage.now())
+            outage.enter_context(stage.saboteur.noted("crash", [relay]))
         await routers.kill(relay)
     stage.observe(routers.migrations(relay) > 1, f"no kill came before {relay} had migrated")
 
@@ -197,9 +206,10 @@ async def upgrade(stage: Stage, order: str | None, is_killed: bool) -> None:
         for relay in order or (GATEWAY, *stage.rng.sample(relays[1:], len(relays) - 1)):
             routers.unpack(relay, NEW)
             await asyncio.sleep(1)
-            with stage.saboteur.noted("crash", [relay]):
+            with ExitStack() as outage:
+                outage.enter_context(stage.saboteur.noted("crash", [relay]))
                 if is_killed:
-                    await kill_while_migrating(stage, routers, relay)
+                    await kill_while_migrating(stage, routers, relay, outage)
                 await routers.restart(relay)
             await asyncio.sleep(GAP_S)
             await check_neighbours(stage, routers)
