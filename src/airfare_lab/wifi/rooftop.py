@@ -116,8 +116,11 @@ class Rooftop:
         return learned if learned and claimed.kbps else Link(claimed.channel, 0)
 
     def _transmit(self, now: float, antenna: Antenna, frames: Iterable[Frame]) -> None:
+        last = None
         for frame in frames:
-            self._sent_at = max(self._sent_at, now + self._rng.uniform(0, PROCESS_JITTER_S))
+            if not (frame.kind is last is FrameKind.PROBE):  # A relay sends a train or a pair with no pause.
+                self._sent_at = max(self._sent_at, now + self._rng.uniform(0, PROCESS_JITTER_S))
+            last = frame.kind
             self._medium.send(self._sent_at, antenna, frame)
 
 
