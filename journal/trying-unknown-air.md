@@ -7,7 +7,7 @@ Three wrong answers had one cause: a relay found out what a link carries by send
 | who wants more | what is sent | what bounds it |
 | --- | --- | --- |
 | streams on a link that has overflowed | padding (`capacity/trial.py`) | It leaves only in answer to a receipt with a short wait, and at most half of what the queue was seen to hold is in flight. |
-| downloads beside a stream | the downloads, 7% more in each 0.2 s (`capacity/shown.py`) | Each step needs a probe that waited under 5 ms. A wait of 15 ms withdraws the steps of the last 0.8 s. |
+| downloads beside a stream | the downloads, 7% more in each 0.2 s (`capacity/shown.py`) | Each step needs a probe that waited under 5 ms. A wait of 15 ms withdraws the steps that eight clear probes have not yet followed. |
 
 Thorough trains, the `Fade` state, the hold after a failed raise and the downloads' blind rise are gone.
 

@@ -11,9 +11,9 @@ UNSEEN = Held()
 
 
 class Doubt:
-    def __init__(self, cut_at: float = -math.inf, held: Held = UNSEEN) -> None:
+    def __init__(self, cut_at: float = -math.inf, held: Held = UNSEEN, gap_s: float = FIRST_GAP_S) -> None:
         self.held = held
-        self._tried_at, self._gap_s = cut_at, FIRST_GAP_S
+        self._tried_at, self._gap_s = cut_at, gap_s
 
     def is_due(self, now: float, longest_gap_s: float = LONGEST_GAP_S) -> bool:
         return now >= self._tried_at + min(self._gap_s, longest_gap_s)

@@ -21,8 +21,8 @@ FIRST_KBPS = 2000  # beyond its grants, that any link may send
 STEP, STEP_KBPS = 0.07, 250  # as a part of its rate, and besides. It takes a step in about 0.2 s.
 WARY_STEP, NEAR = 0.4, 1.3  # Steps are this much of that, until it is this far past a speed that was its limit.
 CLEAR_S, QUEUED_S = 0.005, 0.015  # A step needs a shorter wait than the first. The second withdraws the latest steps.
-STEP_SHOWS_S = 0.8  # Those are the ones of this long, since a shaper's burst and the queue take some time to fill.
-TRY_GAP_S = 8.0  # at most, while its fence is full
+PROVING_PROBES = 8  # Those are the ones that fewer clear probes have followed, since a burst and a queue fill slowly.
+FIRST_TRY_GAP_S, TRY_GAP_S = 1.0, 8.0  # while its fence is full. The first wait may have had another cause.
 GAIN = 1.05  # A try that raises the speed by less has failed.
 LEAST_FREE = 0.1  # of the airtime. Others' figures may be too low, and must not make a link seem far faster than it is.
 SAFE = 0.85  # of the speed that an overload shows
@@ -51,10 +51,13 @@ class ShownSpeed:
         self.is_busy = False
         self._rates_kbps = deque([0.0, 0.0], 2)  # that it has sent in the last two ticks
         self._calm_kbps = 0.0  # the most that it has sent with no queue
-        self._steps: deque[tuple[float, float]] = deque()  # when that has lately risen, and from what
+        self._steps: deque[tuple[int, float]] = (
+            deque()
+        )  # the count of clear probes at each latest rise, and the rate before
         self._tried_from_kbps = self._wary_under_kbps = 0.0  # its speed before the present try, and a rate near that
+        self._clear_probes = 0
         self._unreserved = 1.0  # as of the last tick
-        self._doubt = Doubt()
+        self._doubt = Doubt(gap_s=FIRST_TRY_GAP_S / 2)
         self._counted: tuple[float, int] | None = None  # a time, and the bytes sent by then
         self._busy_at = self._idly_probed_at = self._cut_at = -math.inf
 
@@ -91,25 +94,27 @@ class ShownSpeed:
     def step(self, now: float, reading: Reading, granted_kbps: float, fenced: Fenced, siblings_airtime: float) -> None:
         """Call it at each tick too. `siblings_airtime` is what the radio's other links are using, by their figures."""
         free = max(1 - fenced.rivals_airtime - siblings_airtime, LEAST_FREE)
-        wait_s = reading.delay_s - PADDED_KBIT / max(self.sent_kbps, FIRST_KBPS)  # One packet ahead is no queue.
+        wait_s = reading.seen_delay_s - PADDED_KBIT / max(self.sent_kbps, FIRST_KBPS)  # One packet ahead is no queue.
+        is_clear = wait_s <= CLEAR_S and reading.delivered > 0
+        self._clear_probes += is_clear
         unreserved = max(fenced.unreserved, LEAST_FREE)
         if unreserved < self._unreserved:  # What it has sent in the airtime of a new grant no longer counts.
             self._calm_kbps *= unreserved / self._unreserved
         self._unreserved = unreserved
         self._calm_kbps = max(self._calm_kbps, fenced.spare * self._tried_from_kbps)  # A try holds nobody back.
-        while self._steps and self._steps[0][0] < now - STEP_SHOWS_S:
+        while self._steps and self._steps[0][0] + PROVING_PROBES < self._clear_probes:
             self._steps.popleft()
         if self.kbps < math.inf:
-            if wait_s <= CLEAR_S and fenced.is_full and self.is_busy and self._doubt.is_due(now, TRY_GAP_S):
-                self._begin_try(now, free)
+            if is_clear and fenced.is_full and self.is_busy and self._doubt.is_due(now, TRY_GAP_S):
+                self._begin_try(free)
         elif wait_s > QUEUED_S and self._steps:
             self._end_try(now, self._steps[0][1] / free)
         elif self._tried_from_kbps and not self._steps:  # Either its figure limits it now, or its senders do.
             self._end_try(now, math.inf if fenced.is_full else self._calm_kbps / free)
-        elif wait_s <= CLEAR_S and reading.delivered:  # It left at the last tick, and vouches for the rate before that.
+        elif is_clear:  # It left at the last tick, and vouches for the rate before that.
             kbps = min(self._rates_kbps[0], self.most_kbps(granted_kbps))
             if kbps > max(self._calm_kbps, granted_kbps + FIRST_KBPS / 2):
-                self._steps.append((now, max(self._calm_kbps, granted_kbps + FIRST_KBPS)))
+                self._steps.append((self._clear_probes, max(self._calm_kbps, granted_kbps + FIRST_KBPS)))
                 self._calm_kbps = kbps
 
     def note(self, now: float, overload: Overload, least_kbps: float) -> None:
@@ -121,10 +126,10 @@ class ShownSpeed:
             self._cut_at, self._doubt = now, Doubt(now)
             self._steps.clear()
 
-    def _begin_try(self, now: float, free: float) -> None:
+    def _begin_try(self, free: float) -> None:
         self._calm_kbps, self._wary_under_kbps = self.sent_kbps, NEAR * free * self.kbps
         self._tried_from_kbps, self.kbps = self.kbps, math.inf
-        self._steps.append((now, self._calm_kbps))
+        self._steps.append((self._clear_probes, self._calm_kbps))
 
     def _end_try(self, now: float, kbps: float) -> None:
         self._doubt.note_trial(now, has_gained=kbps > GAIN * self._tried_from_kbps > 0)
