@@ -28,16 +28,14 @@ def test_a_stand_in_makes_room_for_a_straggler_before_it_leaves_office():
     assert "overload" not in broken(9332, "pause")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stand-in takes six hops to learn of a rival")
 def test_an_overload_ends_in_time_although_the_steward_dies_and_every_sender_is_five_slow_hops_away():
     scenario, hazards = draw(12021, "death")
-    for each in (replace(scenario, seed=seed) for seed in range(12)):  # About half of the hops' delays are too long.
+    for each in (replace(scenario, seed=seed) for seed in range(12)):
         assert "overload" not in check(each, Simulation(each, hazards).finish())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is preempted 0.05 s late")
 @pytest.mark.parametrize(("seed", "trouble"), [(21031, "none"), (21099, "second fall")])
-def test_a_far_rival_is_preempted_in_time_by_a_steward_two_or_three_hops_from_the_fade(seed, trouble):
+def test_an_overload_ends_in_time_although_the_steward_is_too_far_from_the_fade_to_stop_a_far_rival(seed, trouble):
     assert "overload" not in broken(seed, trouble)
 
 

@@ -5,7 +5,7 @@ now (the commit rule). It looks only at the paths that have changed, and at thos
 """
 
 import math
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
 from itertools import takewhile
 from typing import TypeVar
@@ -13,7 +13,7 @@ from typing import TypeVar
 from airfare.model.ladder import MAX_LAYERS
 from airfare.protocol.allocation import admission, commit, preemption, prices
 from airfare.protocol.allocation import constants as c
-from airfare.protocol.allocation.books import NO_RULING, Group, Link, Move, Path, Room
+from airfare.protocol.allocation.books import NO_RULING, NOTHING, Group, Link, Move, Path, Room
 from airfare.protocol.allocation.facts import AllocatorListener, Clearance, LinkFacts, LinkLoad, PathFacts, Ruling
 from airfare.protocol.allocation.fallback import plain_plan_on_failure
 from airfare.protocol.allocation.leeway import Leeway
@@ -119,8 +119,13 @@ class Allocator:
         self._sharing.rest_s, self._sharing.is_overworked = seconds, is_overworked
         self._sharing.set_thrift(is_thrifty)
 
-    def inherit_fall(self, fell_at: float) -> None:
+    def inherit_fall(self, fell_at: float, rivals: Mapping[int, float] | None = None) -> None:
+        """`rivals` has, for each link that fell, the base load of the other links in its fullest group."""
         self._overloads.inherited_fall_at = fell_at
+        self._stragglers.inherit_fall(fell_at, rivals or {})
+
+    def on_settled_in_time(self, link: int) -> None:
+        self._stragglers.on_settled_in_time(link)
 
     def wake(self) -> None:
         """A clearance may have risen."""
@@ -135,7 +140,13 @@ class Allocator:
     def is_settled(self, link: LinkFacts) -> bool:
         """Whether each of a link's groups fits at the present capacities, once the rulings so far are obeyed."""
         own = self._zone.links.get(link)
-        return own is None or (not self._zone.must_regroup and self._fits(own))
+        return own is None or (
+            not self._zone.must_regroup and self._fits(own, filter(_is_stopped_too, self._preempted))
+        )
+
+    def has_a_late_stop(self, link: LinkFacts) -> bool:
+        own = self._zone.links.get(link)
+        return own is not None and self._stragglers.has_a_late_stop(own, self._preempted)
 
     def load_of(self, link: LinkFacts) -> LinkLoad:
         own = self._zone.links.get(link)
@@ -146,8 +157,11 @@ class Allocator:
         self._alarm.cancel()
         self.worker.close()
 
-    def _fits(self, link: Link) -> bool:
-        added = commit.by_group({each: each.sums.kept * each.cost - each.air.kept for each in self._fallen})
+    def _fits(self, link: Link, without: Iterable[Path] = ()) -> bool:
+        changes = {each: each.sums.kept * each.cost - each.air.kept for each in self._fallen}
+        for stream, each in {(path.stream, each): None for path in without for each in path.route.links}:
+            changes[each] = changes.get(each, 0) - stream.counted.get(each, NOTHING).kept * each.cost
+        added = commit.by_group(changes)
         return all(group.load.kept + added.get(group, 0) <= MAX_LOAD for group in link.groups)
 
     def _plan_after(self, gap_s: float) -> None:
@@ -290,7 +304,10 @@ class Allocator:
 
     def _substitutes(self, now: float) -> dict[Path, Group]:
         refused = {path: None for path in self._starts if path.obstacle >= Obstacle.REFUSED}
-        return self._stragglers.substitutes(now, self._preempted | refused, self._overloads.inherited_fall_at)
+        if not (refused or self._preempted or self._stragglers.is_busy):
+            return {}
+        unreported = self._stragglers.unreported(now, self._zone.links.values(), self._knows_all_rivals_of)
+        return self._stragglers.substitutes(now, self._preempted | refused, unreported)
 
     def _heard_at(self, link: LinkFacts) -> float:
         """A preemption waits for a time or for this guard's next letter, and neither causes a plan by itself."""
@@ -485,6 +502,17 @@ class Allocator:
             path.ruling = ruling._replace(price=path.price)
             self._listener.on_ruling(facts, path.ruling)
             self._zone.recount(path)
+
+
+def _is_stopped_too(leftover: Path) -> bool:
+    """Whether it takes no rulings, but another part of its path has been sent a preemption."""
+    parts = leftover.stream.paths
+    is_alone = all(part.rank == leftover.rank for part in parts)
+    return (
+        leftover.kept > 0
+        and is_alone
+        and any(part.ruling.obstacle is Obstacle.PREEMPTED and part.facts.takes_rulings for part in parts)
+    )
 
 
 def _include(members: dict[Member, None], member: Member, is_in: bool) -> None:

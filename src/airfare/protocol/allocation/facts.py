@@ -59,6 +59,7 @@ class PathFacts:
     rent: float = 0  # the sum of its other zones' prices, in utility per Mbps
     tolls: tuple[float, ...] = ()  # the sums of its other zones' `Ruling.tolls`
     delay_s: float = 0  # from a ruling until it reaches the home
+    likely_delay_s: float = 0  # the same for a path that has no contact yet, on hops as slow as promised
     round_trip_s: float = 0  # to its contact
     is_promised: bool = False  # it is a start whose contact has passed on a permit, so its home may have admitted it
     knows_its_obstacle: bool = True  # its contact has seen that it is refused or preempted, if it is

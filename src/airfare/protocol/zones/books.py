@@ -15,12 +15,13 @@ from msgspec.structs import replace
 
 from airfare.protocol.allocation.allocator import Allocator
 from airfare.protocol.allocation.facts import LinkFacts, PathFacts, Ruling
+from airfare.protocol.constants import HOP_S
 from airfare.protocol.flows.messages import FREE, Permit
 from airfare.protocol.transport.feed import Change, Urgency
 from airfare.protocol.wire import Obstacle, Standing, Terms, from_log_scale, to_log_scale
 from airfare.protocol.zones.links import BusyLink, Links
 from airfare.protocol.zones.mail import RemoteMailbox
-from airfare.protocol.zones.messages import LEAD, Claim, Lead
+from airfare.protocol.zones.messages import LEAD, Claim, Lead, Spread
 from airfare.protocol.zones.roll import Member, Roll
 
 FlowKey: TypeAlias = tuple[str, int]
@@ -189,7 +190,8 @@ class Books:
         tenure.obstacle_since = (tenure.obstacle_since or version) if ruling.obstacle >= Obstacle.REFUSED else 0
         mailbox = tenure.entry.member.mailbox
         if tenure.obstacle_since == version and tenure.held and isinstance(mailbox, RemoteMailbox):
-            mailbox.goes_far = True
+            is_running = lead.standing is Standing.ADMITTED and lead.layers > 0 and not lead.obstacle
+            mailbox.spread(Spread.AT_ONCE if is_running else Spread.FAR)
         mailbox.put(permit, _permit_urgency(old, permit, lead))
 
     # Claims and tenures
@@ -303,7 +305,7 @@ class Books:
     def _describe_again(self, record: _Record, path: PathFacts, chief: _Tenure) -> None:
         """A third of a start's leads only pass a permit on. In a crowd, or for a backlog's stream, those get no plan.
 
-        Elsewhere they do, since queues then move sooner, and a raise that has crossed a fall is cut in time.
+        Elsewhere they do, since queues then move sooner.
         """
         before = _planned_facts(path)
         self._describe(record, path, chief)
@@ -325,6 +327,8 @@ class Books:
         path = record.leftovers = record.leftovers or PathFacts(record.terms)
         path.links, path.standing = links, max(map(_standing, entries))
         path.held = held
+        if held:
+            path.likely_delay_s = min([each.member.delay_s + each.claim.hop * HOP_S for each in entries])
         path.sending = led.sending if led and is_joined else min(max(map(_layers_sent, entries)), path.held)
         path.obstacle_elsewhere = Obstacle.NONE if path.sending else Obstacle.BROKEN
         if _freed_by_a_cut(record):

@@ -28,6 +28,7 @@ from airfare.protocol.zones.neighbourhood import Neighbourhood
 from airfare.protocol.zones.notices import Notices
 from airfare.protocol.zones.prices import LinkPrices
 from airfare.protocol.zones.routes import Routes, Zone
+from airfare.protocol.zones.steward import Steward
 
 
 class Host(Protocol):
@@ -46,7 +47,7 @@ class Host(Protocol):
 
     def leave_office(self, zone: Zone) -> None: ...
 
-    def has_waiting_streams(self, office: Zone) -> bool: ...
+    def steward_of(self, office: Zone) -> Steward: ...
 
     def connect(self, zone: Zone) -> Mailbox: ...
 
@@ -88,6 +89,10 @@ class Channel:
         if self._clock.now >= self._stands_in_until:  # A review can call this again, so only the first asks for one.
             self.review_soon()
         self._stands_in_until = self._clock.now + c.STAND_IN_S
+
+    def on_settled_in_time(self, peer: Peer) -> None:
+        if self._office:
+            self._host.steward_of(self._office).on_settled_in_time(peer.tag)
 
     def rejoin(self, zone: Zone) -> None:
         """Begins another session, because the steward has given this one up."""
@@ -293,7 +298,12 @@ class Channel:
         again. If stand-ins came and went more often than that, those streams would wait for as long as the air fades.
         """
         office, may_stay = self._office, self._clock.now < self._stands_in_until + c.LONGEST_STAY_S
-        return may_stay and office is not None and office.route is not None and self._host.has_waiting_streams(office)
+        return (
+            may_stay
+            and office is not None
+            and office.route is not None
+            and self._host.steward_of(office).has_waiting_streams
+        )
 
     def _must_resign(self, office: Zone) -> bool:
         """Whether a slow relay took office before it was. Past its limit it stays, or claiming anew would swamp it."""
@@ -389,7 +399,8 @@ class Channel:
         membership, role = self.memberships.get(zone.id), Role.OUTSIDER
         if membership and membership.claims_flows:
             role = Role.ANCHOR if membership.is_anchor else Role.MEMBER
-        search_hops = c.SEARCH_HOPS if role and self.neighbourhood.hears_any(zone.sought) else zone.search_hops()
+        reach = c.MAX_MAIL_HOPS if zone.route and zone.route.seeks_far else c.SEARCH_HOPS
+        search_hops = reach if role and self.neighbourhood.hears_any(zone.sought) else zone.search_hops()
         audience: Iterable[Peer] = ()
         if zone.id not in self._failed:
             audience = (

@@ -2,11 +2,20 @@
 
 import math
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from airfare.protocol.flows.flow import Flow
 from airfare.protocol.zones.constants import STARVED_NOTICE_S
 from airfare.protocol.zones.membership import Membership
 from airfare.protocol.zones.shedding import coming_layers
+
+
+class Fall(NamedTuple):
+    """A fall that no steward has settled, as a guard hands it to a new one."""
+
+    at: float  # the earliest time at which it may have begun
+    to: int  # the tag of the link's receiver
+    rivals_load: float  # the base layers on the other links of its fullest group, by the last steward's news
 
 
 @dataclass(slots=True)

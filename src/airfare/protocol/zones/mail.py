@@ -17,7 +17,7 @@ from airfare.protocol.transport.feed import Change, Feed, Mirror, Urgency
 from airfare.protocol.transport.message import Delta, Gone, Topic
 from airfare.protocol.transport.peers import Peers
 from airfare.protocol.zones.constants import LETTER_ROOM, MAX_MAIL_HOPS, REPLY_WITHIN_S, SEND_AGAIN_GAP_S
-from airfare.protocol.zones.messages import Letter, MailEntry, Remark
+from airfare.protocol.zones.messages import Letter, MailEntry, Remark, Spread
 
 Reader: TypeAlias = Callable[[list[Change]], None]
 
@@ -96,7 +96,7 @@ class RemoteMailbox:
         clock, self._peers = peers.clock, peers
         self.read: Reader = _ignore
         self.round_trip_s = 0.0
-        self.goes_far = False  # as in the next letters
+        self._spread = Spread.NEAR  # of the next letters
         self.heard_at = self.used_at = clock.now  # when a letter last came, and when one last came or went
         self._clock, self._zone, self._session, self._post = clock, zone, session, post
         self._feed = Feed(Topic.MAIL, self._on_change, LETTER_ROOM)
@@ -126,6 +126,9 @@ class RemoteMailbox:
     def close(self) -> None:
         self.read, self._is_closed = _ignore, True
         self._gap_alarm.cancel()
+
+    def spread(self, spread: Spread) -> None:
+        self._spread = max(self._spread, spread)
 
     def ask_for_receipt(self, due: float) -> None:
         self._awaited[self._feed.head] = min(self._awaited.get(self._feed.head, due), due)
@@ -187,5 +190,5 @@ class RemoteMailbox:
             remark = self._remark if delta is deltas[-1] else Remark.NONE
             span = delta.low, delta.length, delta.further
             contents = Raw(encode(delta.entries))
-            self._post(Letter(*address, urgency, remark, self._mirror.have, *span, contents, goes_far=self.goes_far))
-        self._remark, self.goes_far = Remark.NONE, False
+            self._post(Letter(*address, urgency, remark, self._mirror.have, *span, contents, spread=self._spread))
+        self._remark, self._spread = Remark.NONE, Spread.NEAR

@@ -22,7 +22,19 @@ from airfare.protocol.worklist import Worklist
 from airfare.protocol.zones import constants as c
 from airfare.protocol.zones.courier import Courier
 from airfare.protocol.zones.mail import Mailbox, RemoteMailbox
-from airfare.protocol.zones.messages import CLAIM, LEAD, Answer, Call, Card, Claim, Lead, LinkNews, Page, Settled
+from airfare.protocol.zones.messages import (
+    CLAIM,
+    LEAD,
+    Answer,
+    Call,
+    Card,
+    Claim,
+    Lead,
+    LinkNews,
+    Page,
+    Settled,
+    Spread,
+)
 from airfare.protocol.zones.neighbourhood import Neighbourhood
 from airfare.protocol.zones.routes import Zone
 
@@ -146,6 +158,11 @@ class Membership:
             self._remote.ask_for_receipt(self._clock.now + wait_s)
             self._overdue.within(wait_s)
 
+    def hasten(self) -> None:
+        """Takes in that a preemption depends on the next letter."""
+        if self._remote:
+            self._remote.spread(Spread.AT_ONCE)
+
     @property
     def awaits_a_receipt(self) -> bool:
         return self._remote is not None and self._remote.receipt_due < math.inf
@@ -210,7 +227,7 @@ class Membership:
                 permit = claimed.stamp.permit
                 is_answer = permit is not None and permit.obstacle >= Obstacle.REFUSED and _answers_a_stop(old, lead)
                 if self._remote and (is_answer or _decides_a_start(old, lead)):
-                    self._remote.goes_far = True
+                    self._remote.spread(Spread.FAR)
                 urgency = _lead_urgency(old, lead)
                 self.mailbox.put(lead, max(urgency, Urgency.PROMPT) if is_answer else urgency)
             else:

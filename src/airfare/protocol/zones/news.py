@@ -55,7 +55,8 @@ class News:
         for link in [each for each in self._questions if not each.uses or self._allocator.is_settled(each.facts)]:
             if asker := self._links.reading_of(link):
                 guard, reading = asker
-                guard.mailbox.put(Settled(reading.slot, reading.question), Urgency.PROMPT)
+                is_late = self._allocator.has_a_late_stop(link.facts)
+                guard.mailbox.put(Settled(reading.slot, reading.question, is_late), Urgency.PROMPT)
             if asker or not link.uses:  # A silent guard is answered when it is back, or its own cuts would stand.
                 del self._questions[link]
 

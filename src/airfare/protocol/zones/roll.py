@@ -60,6 +60,7 @@ class Roll:
         """`on_change` is called when a clearance may have risen, and `on_silence` when `is_present` has changed."""
         self.members: dict[int, Member] = {}  # by tag
         self.sought: dict[int, float] = {}  # the relays that are missing, and since when
+        self.sought_far: set[int] = set()  # those of them that are alive, and were not found nearby
         self.on_search: Callable[[], None] = lambda: None  # is called when `sought` has changed
         self.decide: Callable[[Callable[[], None]], None] = call  # runs a review once no mail is waiting
         self._peers, self._clock, self._on_change, self._on_silence = peers, peers.clock, on_change, on_silence
@@ -74,6 +75,7 @@ class Roll:
         self._is_awaited = False  # whether some clearance has fallen short
         self._called_all_at = -math.inf
         self._alarm = Alarm(self._clock, lambda: self.decide(self._review))
+        self._widening = Alarm(self._clock, self._widen_search)
 
     @property
     def is_in_crowded_air(self) -> bool:
@@ -81,6 +83,7 @@ class Roll:
 
     def close(self) -> None:
         self._alarm.cancel()
+        self._widening.cancel()
 
     def add(self, member: Member) -> None:
         self.members[member.tag] = member
@@ -154,14 +157,19 @@ class Roll:
         now = self._clock.now
         if self._longest_trip_s < c.QUICK_TRIP_S:
             self._call_again(self.rivals_of(ends))
-        elif now >= self._called_all_at + c.CALL_AGAIN_S:
+        elif now >= self._called_all_at + self._call_again_s:
             self._called_all_at = now
             self._call_again(self.members)
         return self._applied_at.setdefault(ends, now)
 
+    @property
+    def _call_again_s(self) -> float:
+        """Roll calls are a third of a crowd's mail, so there a call serves for nearly as long as a start may use it."""
+        return c.CURRENT_S if self._peers.pace.is_in_crowded_air else c.CALL_AGAIN_S
+
     def _call_again(self, tags: Iterable[int]) -> None:
         for tag in tags:
-            if (member := self.members.get(tag)) and self._clock.now >= member.called_at + c.CALL_AGAIN_S:
+            if (member := self.members.get(tag)) and self._clock.now >= member.called_at + self._call_again_s:
                 self.call(member)
 
     def clearance(self, ends: tuple[int, int], wanted: Clearance, claimed_at: float = -math.inf) -> Clearance:
@@ -234,9 +242,10 @@ class Roll:
         signs = (absence.sign for member, absence in self._absences.get(tag, {}).items() if member.is_present)
         return max(signs, default=SignOfLife.NONE)
 
-    def seek(self, tag: int, since: float) -> None:
-        if tag not in self.sought:
-            self.sought[tag] = since
+    def seek(self, tag: int, since: float, *, is_far: bool = False) -> None:
+        if tag not in self.sought or (is_far and tag not in self.sought_far):
+            self._widening.by(self.sought.setdefault(tag, since) + c.SEEK_FAR_S)
+            self.sought_far |= {tag} if is_far else set()
             self.on_search()
 
     def end_needless_searches(self, needed: list[int]) -> None:
@@ -247,6 +256,7 @@ class Roll:
         kept |= {tag for tag in self.sought if tag in members and not members[tag].is_present}
         if not kept.issuperset(self.sought):
             self.sought = {tag: since for tag, since in self.sought.items() if tag in kept}
+            self.sought_far &= kept
             self._beaconed_at = {tag: at for tag, at in self._beaconed_at.items() if tag in kept}
             self.on_search()
         self._longest_trip_s = max((2 * member.delay_s for member in members.values()), default=0)
@@ -363,6 +373,7 @@ class Roll:
             member.silent_since = max(member.called_at, member.heard_at)
             if member.tag in self.sought:
                 self.sought[member.tag] = member.silent_since
+                self._widening.by(member.silent_since + c.SEEK_FAR_S)
             self._on_silence(member)
         for tag, since in list(self._expected.items()):
             if tag in self.members and self.members[tag].answer.is_member:
@@ -372,3 +383,13 @@ class Roll:
             else:
                 self._alarm.by(since + self._joining_s)
         self._changed()
+
+    def _widen_search(self) -> None:
+        """A rival whose beacons still come is alive, and only a route to it can settle who must give way in a fade."""
+        for tag, since in self.sought.items():
+            if tag in self.sought_far or (tag in self.members and self.members[tag].is_present):
+                continue
+            if self._clock.now < since + c.SEEK_FAR_S:
+                self._widening.by(since + c.SEEK_FAR_S)
+            elif self.sign_of(tag) is SignOfLife.PRESENT and not self.covering(tag):
+                self.seek(tag, since, is_far=True)

@@ -98,7 +98,8 @@ class Zone:
                 if not _may_be_found_again(peer):
                     continue
             hop_cost = self._hop_cost(peer)
-            usable.append((is_lost, -heard.search, heard.cost + hop_cost, peer is not self.parent, peer.tag, peer))
+            cost = heard.cost + hop_cost + c.AVOIDED_COST * (peer.clock.now < peer.avoided_until)
+            usable.append((is_lost, -heard.search, cost, peer is not self.parent, peer.tag, peer))
             if hop_cost <= link_cost and heard.links + 1 < links:
                 links = heard.links + 1
         if not usable:
@@ -220,6 +221,11 @@ class Routes:
     def _on_change(self, zone: Zone) -> None:
         zone.choice = None
         self._listener(zone)
+
+    def avoid(self, peer: Peer) -> None:
+        """Prefers other routes to those through a neighbour that has lost our mail."""
+        peer.avoided_until = peer.clock.now + c.AVOIDED_S
+        self.on_peer_changed(peer)
 
     def on_peer_changed(self, peer: Peer) -> None:
         for zone in self._from.get(peer, {}).values():
