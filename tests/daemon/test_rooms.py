@@ -36,7 +36,8 @@ def test_each_link_has_room_for_the_dearest_viewers_that_could_be_behind_it():
 
 def test_a_refusal_names_the_link_or_channel_that_is_shortest_of_room():
     assert objection(booking(6), [], TREE, {}) is None
-    assert objection(booking(6, 2000), [], TREE, {}) == "the channel 36 needs 18 Mbps for it, and has 17 Mbps free"
+    words = "the channel 36 needs 18 Mbps for it, and has 17 Mbps free. That is about 1.9 Mbps for each viewer"
+    assert objection(booking(6, 2000), [], TREE, {}) == words
     assert objection(booking(1), [], TREE, {"far farm": 3500}).startswith("the link north needs 4 Mbps")
 
 

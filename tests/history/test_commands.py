@@ -45,7 +45,7 @@ def ask(relay, *words):
 def test_why_names_the_link_that_limited_a_household_and_the_times_of_its_fade(gateway):
     said = ask(gateway, "why", "10.64.7.2", "--at", "yesterday 21:00").stdout
     assert "the mill received 2 Mbps" in said and "at a share of 2 Mbps, by the link north" in said
-    assert "20:50 to 21:10, when it had faded to 10 Mbps, from at least 40 Mbps" in said
+    assert "20:50 to 21:10, when it had faded to a mean of 10 Mbps, from at least 40 Mbps" in said
     assert "Neither a full link" in ask(gateway, "why", "10.64.7.2", "--at", "yesterday 20:10").stdout
 
 

@@ -93,3 +93,10 @@ def test_the_time_in_which_the_gate_counted_nothing_does_not_lower_a_households_
             evening.run(0.5)
         records.sample(evening.now, evening.now)
     assert evening.use(household).kbps == pytest.approx(3000, rel=0.05)
+
+
+def test_a_links_limit_is_recorded_as_it_was_stated():
+    evening = Evening(StatedLink("north", mbps=40))
+    evening.add("north", kbps=300)
+    evening.record()
+    assert evening.use("north").limit_kbps == pytest.approx(40_000, rel=0.003)

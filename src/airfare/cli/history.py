@@ -140,9 +140,10 @@ def _worst_spell_words(link: Series, since: float, seconds: float, *, upward: bo
     if has_faded(worst):
         faded_kbps = median(use(each).limit_kbps or 0 for each in spell)
         # A period's figure is a mean, so even the best can be under what the link usually has.
-        state = f"had faded to {rate_words(faded_kbps)}, from at least {rate_words(usual_kbps)}"
+        state = f"had faded to a mean of {rate_words(faded_kbps)}, from at least {rate_words(usual_kbps)}"
     else:
-        state = f"carried {rate_words(median(map(kbps, spell)))}" + " for those that it held back" * (not usual_kbps)
+        rate = rate_words(median(map(kbps, spell)))
+        state = f"could carry {rate}" if usual_kbps else f"carried {rate} for those that it held back"
     return f"{span_words(spell[0].at, spell[-1].at + link.span_s)}, when it {state}"
 
 

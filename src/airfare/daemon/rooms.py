@@ -63,7 +63,9 @@ def objection(
         return None
     air = min(short, key=lambda each: free_kbps[each] / new.rooms_kbps[each])
     needs = f"needs {rate_words(new.rooms_kbps[air])} for it, and has {rate_words(free_kbps[air])} free"
-    return f"the {air} {needs}" + f". Other links that are too small: {len(short) - 1:,}" * (len(short) > 1)
+    fitting = f"That is about {rate_words(new.meeting.kbps * free_kbps[air] / new.rooms_kbps[air])} for each viewer"
+    others_words = f". Other links that are too small: {len(short) - 1:,}" * (len(short) > 1)
+    return f"the {air} {needs}. {fitting}{others_words}"
 
 
 def _costs(way: Sequence[StatedLink]) -> Iterator[tuple[str, float]]:

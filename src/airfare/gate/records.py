@@ -14,6 +14,7 @@ from airfare.history.recorder import Recorder
 from airfare.history.sums import ANSWERS, CALLS_S, DOWNLOADS_S, LOSSES, TRIPS_S, VIEWERS_S, WAYS, Figure, Subject, Sums
 from airfare.model.gate import FULL
 from airfare.model.history import OWN_RADIO, Kind
+from airfare.radio.linux.shaping.pace import PACE_HEADERS
 
 SAMPLE_S = 2.0
 HELD = 0.5  # of its share. A household that uses less is not held back by a full link
@@ -222,7 +223,7 @@ def _add_activity(sums: Sums, share: Share, seconds: float) -> None:
 
 def _add_link(sums: Sums, link: Link, direction: Direction, curves: Curves, mbit: float, seconds: float) -> None:
     way, group = WAYS[direction], link.groups[direction]
-    figures, capacity_mbit = sums.figures, group.capacity_kbps * PAYLOAD_MBIT * seconds
+    figures, capacity_mbit = sums.figures, group.capacity_kbps / 1000 / PACE_HEADERS * seconds  # as links are stated
     figures[way + _MBIT] += mbit
     if capacity_mbit < math.inf:
         figures[way + _LIMITED_S] += seconds
