@@ -7,7 +7,8 @@ At `2645efb2`, 19 of 5,024 fresh seeds were wrong, and [none had been traced](wh
 | A steward kept the last reading of a guard that it had given up | 100083027069 | fixed |
 | A dead relay was never given up | 100083027117 | fixed |
 | Stand-ins came and went faster than a roll call | 100083506155, 100083530048, 100083011000 | fixed |
-| The same, while hubs also restarted and took over, or hearing flapped | 100083506022, 100083011151, 100083514077, 100083019024 | open |
+| The same, and the start was dropped after 20 s, just before it had every permit | 100083506022 | fixed |
+| The same, while hubs also restarted and took over, or hearing flapped | 100083011151, 100083514077, 100083019024 | open |
 | A start's replicas died while it was being saved, and its cap then waited | 83831095 | open |
 | A start was preempted just as its home admitted it | 83807103, 83729020, 50083009087, 50083025077 | the judge was wrong |
 | A dip at the end of a wait of ten minutes | 50083017102 | the judge was wrong |
@@ -44,10 +45,19 @@ An older run, 100079003000, left a stream stalled too long with at least one see
 
 The queue does count a start twice after its relay has rejoined a zone. Mending that gained nothing, so we left it.
 
+Our first version had a bug of its own, which those 108 runs and the saved ones did not show. Only an election took in that a steward which had been given up had answered again, and a stand-in that stayed held no election. So it never rejoined that zone, and kept waiting the very streams for which it stayed. That made four of the next 649 fresh runs wrong, and chaos's seed 39 late.
+
+A start that was undecided after 20 s was dropped in case its sender had gone, unless it was queueing. Its sender then applied anew, and every zone began again. In three of these runs that cost 4 to 6 s. A retry now also keeps a start that meets no obstacle, for at most another 20 s.
+
 Staying has a cost: one start has needed the permits of eight zones at once. And it does nothing for the first stand-in at each place, or for a hub that takes over. Two designs would remove the cause, and both change the rule of mutual exclusion, so they need the model checks first. We built neither.
 
 - A stand-in could only cut, and own no links. Its members would be visitors, which leave without a new era.
 - A relay that gets a new owner for its links, but leaves no zone, seems to need no new era.
+
+## A guess at a rival, just after a partition
+
+In the fresh run 100084300177, a steward had sought its members all through a partition. When that healed, their beacons came first. It took one of them for a live rival that cannot be heard, and stood in for its streams with 95% of the air. Such a guess waits 7 s before it preempts, but those counted from the start of the search. So it preempted a stream 20 ms before the missing relay rejoined.
+It now also waits for 3 s from when it was made.
 
 ## A cap that waits after its start was confirmed
 

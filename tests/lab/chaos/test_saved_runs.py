@@ -91,6 +91,11 @@ def test_a_stand_in_that_stays_in_office_rejoins_the_zone_whose_steward_it_had_g
 
 
 @pytest.mark.slow
+def test_a_start_that_has_waited_for_20_s_keeps_the_permits_that_it_has_gathered():
+    assert "recovery" not in play(100083506022).broken
+
+
+@pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/nineteen-wrong-runs.md")
 def test_a_cap_is_answered_if_the_replicas_died_while_its_start_was_being_saved():
     assert "recovery" not in play(83831095).broken
@@ -114,7 +119,7 @@ def test_a_stream_resumes_within_10_s_while_one_of_its_relays_keeps_going_in_and
         pytest.param(100081003139, "stale", id="a pause beyond starved relays stalls its streams within 3 s"),
         pytest.param(100081011024, "recovery", id="a backlog of starts at starved stewards is answered"),
         pytest.param(79510048, "answer", id="a start is answered beside a rival that has gone out of reach"),
-        pytest.param(100083506022, "recovery", id="a backlog of starts is answered while hubs restart and take over"),
+        pytest.param(100083514077, "recovery", id="a backlog is worked off while hubs take over and guards stand in"),
         pytest.param(100083011151, "answer", id="a start is answered while many pairs go in and out of earshot"),
     ],
 )

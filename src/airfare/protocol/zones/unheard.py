@@ -4,7 +4,8 @@ All that is known of them is the base load that our members' groups had under th
 not explain of that is taken to be a stream of the highest rank beside the missing relay. That load also counts
 preempted streams, and may be old. So it never takes the airtime of a stream that is running when the rival is missed.
 
-A relay that has just died seems alive for `ALIVE_S`. Until then the stand-in only keeps streams waiting.
+A relay that has just died seems alive for `ALIVE_S`. Until then the stand-in only keeps streams waiting. So it
+does at first when a partition has healed, while the members that are coming back have yet to claim their streams.
 """
 
 import math
@@ -22,13 +23,14 @@ from airfare.protocol.zones.roll import Roll
 
 KBPS = 10_000  # the capacity of the link that stands in. Only the share of it matters
 DISTANT_CARD_S = 1.0  # for the news that beacons have stopped to reach the steward
+REJOINING_S = 3.0  # for relays that have come back into reach to find the steward, and claim their streams
 HIGHEST_PRIORITY = 2**62
 
 
 class UnheardRivals:
     def __init__(self, roll: Roll, links: Links, allocator: Allocator) -> None:
         self._roll, self._links, self._allocator = roll, links, allocator
-        self._relay = 0
+        self._relay, self._preempts_from = 0, math.inf
         self._path: PathFacts | None = None
 
     def review(self, now: float) -> None:
@@ -43,12 +45,13 @@ class UnheardRivals:
             self._path = None
         if unheard and not self._path and (kbps := KBPS * self._unexplained_load()) >= 1:
             self._relay = unheard[0]
+            self._preempts_from = max(roll.sought[self._relay] + ALIVE_S + DISTANT_CARD_S, now + REJOINING_S)
             link = LinkFacts(link_of(self._relay, 0), "?", "?", KBPS, is_a_guess=True)
             terms = Terms("?", "?", "?", None, HIGHEST_PRIORITY, 0, (int(kbps),), ())
             self._path = PathFacts(terms, (link,), Standing.UNCERTAIN, held=1)
             self._allocator.set_link(link, -math.inf)
             self._allocator.set_path(self._path)
-        if self._path and not self._path.sending and now >= roll.sought[self._relay] + ALIVE_S + DISTANT_CARD_S:
+        if self._path and not self._path.sending and now >= self._preempts_from:
             self._path.standing, self._path.sending = Standing.ADMITTED, 1
             self._allocator.set_path(self._path)
 
