@@ -79,7 +79,7 @@ def test_a_start_gets_the_airtime_of_a_dead_relay_whose_receiver_is_far_from_the
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seed", [100079003000, 100083506155, 100083530048, 100083011000])
+@pytest.mark.parametrize("seed", [100079003000, 100083506155, 100083514077, 100083530048, 100083011000])
 def test_streams_get_their_base_layers_although_guards_stand_in_again_and_again(seed):
     assert not play(seed).broken
 
@@ -102,13 +102,9 @@ def test_a_cap_is_answered_if_the_replicas_died_while_its_start_was_being_saved(
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/slow-relays-and-second-boxes.md")
 def test_a_stream_resumes_within_10_s_while_one_of_its_relays_keeps_going_in_and_out_of_another_zones_earshot():
     for losses_seed in None, 1, 2, 3, 4, 5:
-        broken = play(100096100255, losses_seed).broken
-        if broken.keys() - {"stall", "recovery", "answer", "resume"}:
-            pytest.fail(f"more than the known bug: {broken}")
-        assert not broken
+        assert not play(100096100255, losses_seed).broken
 
 
 @pytest.mark.slow
@@ -119,8 +115,7 @@ def test_a_stream_resumes_within_10_s_while_one_of_its_relays_keeps_going_in_and
         pytest.param(100081003139, "stale", id="a pause beyond starved relays stalls its streams within 3 s"),
         pytest.param(100081011024, "recovery", id="a backlog of starts at starved stewards is answered"),
         pytest.param(79510048, "answer", id="a start is answered beside a rival that has gone out of reach"),
-        pytest.param(100083514077, "recovery", id="a backlog is worked off while hubs take over and guards stand in"),
-        pytest.param(100083011151, "answer", id="a start is answered while many pairs go in and out of earshot"),
+        pytest.param(100084400288, "recovery", id="a backlog is worked off while stewards take and leave office"),
     ],
 )
 def test_a_promise_of_time_is_kept_whichever_datagrams_are_lost(seed, promise):
