@@ -8,7 +8,7 @@ At `2645efb2`, 19 of 5,024 fresh seeds were wrong, and [none had been traced](wh
 | A dead relay was never given up | 100083027117 | fixed |
 | Stand-ins came and went faster than a roll call | 100083506155, 100083530048, 100083011000 | fixed |
 | The same, and the start was dropped after 20 s, just before it had every permit | 100083506022 | fixed |
-| The same, while hubs also restarted and took over, or hearing flapped | 100083011151, 100083514077, 100083019024 | open |
+| The same, while hubs also restarted and took over, or hearing flapped | 100083011151, 100083514077, 100083019024 | open as a kind. The first two pass since overloads' reports changed, and 100084400288 is saved in their place |
 | A start's replicas died while it was being saved, and its cap then waited | 83831095 | open |
 | A start was preempted just as its home admitted it | 83807103, 83729020, 50083009087, 50083025077 | the judge was wrong |
 | A dip at the end of a wait of ten minutes | 50083017102 | the judge was wrong |
