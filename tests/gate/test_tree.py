@@ -358,6 +358,14 @@ def test_a_slow_station_that_is_alone_gets_all_that_it_can_carry():
     assert got_kbps(homes) > 0.96 * 5140
 
 
+def test_a_long_upload_counts_as_a_download_unless_it_wants_less_than_an_equal_share():
+    """As a film, it would keep a queue of a tenth of a second in shared air."""
+    towers = Towers(StatedLink("north", mbps=40, upload_mbps=9))
+    homes = towers.add("north", 1, 0, math.inf) + towers.add("north", 1, 0, 2000)
+    warm(towers).run(10)
+    assert [towers.household(each).shares[1].is_download for each in homes] == [True, False]
+
+
 def test_a_household_whose_uploads_fill_a_link_is_told_so():
     towers = Towers(StatedLink("north", mbps=40, upload_mbps=5))
     towers.add("north", 2, 0, math.inf)

@@ -259,7 +259,7 @@ class Tree:
         (down_bulk, down_calls, down), (up_bulk, up_calls, up) = kbps[:_TOTALS], kbps[_TOTALS:]
         # If its acknowledgements take another way, so do its requests, and it may be a player.
         household.shares[0].note(seconds, down, down_calls, is_steady=bool(up_calls or not down_bulk) and not up_bulk)
-        household.shares[1].note(seconds, up, up_calls, is_steady=False)
+        household.shares[1].note(seconds, up, up_calls, is_steady=not down_bulk)
         household.shares[0].note_tunnel(down_bulk)
         household.shares[1].note_tunnel(up_bulk)
         household.words = words
