@@ -70,7 +70,7 @@ def terms_of(share: Share) -> Terms:
     turn_share, calls_kbps = 1.0, float(VOICE_KBPS)
     equal_kbps = min(share.weight * group.equal_kbps, ceiling_kbps, UNLIMITED_KBPS)
     own_part = 1 - share.added_weight / share.weight  # A minimum's longer turn is lengthened no further.
-    if share.is_download and group.film_kbps < math.inf:
+    if share.is_download and group.film_kbps < math.inf and not group.is_upward:  # No film goes up.
         turn_share = max(group.download_kbps / group.film_kbps, share.least_weight / share.weight)
     elif share.use_kbps < FRESH_SHARE * equal_kbps:
         turn_share = max(own_part * FRESH_TURNS, 1)

@@ -235,7 +235,8 @@ class Share:
         if kbps < calls_kbps + BUSY_KBPS:
             self.appetite.note_rest()
         elif (plain_kbps := self.plain_kbps) < math.inf:
-            is_untried = self.download_s and self.group.modest_turn == 1  # Its short turn hides what it would take.
+            has_short_turn = self.download_s and not self.group.is_upward
+            is_untried = has_short_turn and self.group.modest_turn == 1  # That hides what it would take.
             self.appetite.note(seconds, plain_kbps if is_untried else kbps, plain_kbps, self._proof_s, self.number)
 
     def note_tunnel(self, bulk_kbps: float) -> None:
