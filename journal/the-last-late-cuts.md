@@ -5,7 +5,7 @@
 1. **News that an overload may depend on is repeated until it is acknowledged,** in any air.
 2. **A guard makes room on its own link at the last moment,** unless it knows that the right stream will stop in time.
 
-The first three are fixed. The fourth is fixed where the guard is its own steward, and [is otherwise narrower but still wrong](#what-is-left). All figures are from the simulator, with one run for each seed.
+The first two are fixed, and the third but for a deep fall that follows a slight one. The fourth is fixed where the guard is its own steward, and [is otherwise narrower but still wrong](#what-is-left). All figures are from the simulator, with one run for each seed.
 
 ## A raise that crosses a fall
 
@@ -61,7 +61,17 @@ The guard's last news says how many base layers its rivals have. The stand-in no
 | It assumes the worst of rivals that have had time to report. | The same saved run had one, with one of ten further draws. The assumption now ends 1.35 s after the fall. |
 
 The known meshes are all in time now, and two of them pay for it with a stream that gives way out of rank for a few seconds. The audit reports that, although it follows [the stated rule](../docs/protocol.md#preemption).
-SWEEP
+
+We then played 80 fresh meshes of `falls.py` for each trouble, chosen so that base layers no longer fit and every sender is at least four slow hops away.
+
+| trouble | late overloads: before | after | preemptions out of rank: before | after |
+| --- | --- | --- | --- | --- |
+| none | 2 | 0 | 0 | 3 |
+| the steward dies | 2 | 0 | 0 | 3 |
+| a second fall | 6 | 5 | 1 | 3 |
+
+Four of those five are unbroken overloads that a second fall prolongs, and are the same before and after. They look like the proved limit of a second fall, but we did not trace them.
+**The fifth stays wrong.** Its stand-in dated the overload from the slight fall before it. [A patch](experiments/date-a-stand-in-from-the-second-fall.patch) ends it in time, but both its forms made a stream of the saved run 100083011000 resume late. Three other draws of that run passed, and the failure was not traced, so the patch is not in the product.
 
 ## Rivals with a long way round
 

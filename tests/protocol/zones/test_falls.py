@@ -39,6 +39,11 @@ def test_an_overload_ends_in_time_although_the_steward_is_too_far_from_the_fade_
     assert "overload" not in broken(seed, trouble)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it dates both from the first fall")
+def test_a_stand_in_dates_an_overload_of_base_layers_from_the_deep_fall_and_not_from_a_slight_one_before_it():
+    assert "overload" not in broken(720772, "second fall")
+
+
 def test_a_raise_that_crosses_a_slight_fall_is_cut_in_time():
     assert "overload" not in broken(21042, "second fall")
 
