@@ -184,3 +184,23 @@ This part is model-reviewed too, by a model that wrote none of the changes, apar
 | `_is_under_way` and `_may_finish` in admission. | Safe, by reading. Each start that may hold a reservation is in exactly one of the three sums that a turn is checked against. Starts that are under way cannot wait for each other in a ring, since the most junior is told that it is queued. |
 
 Those stories showed one older flaw. A held datagram that has overtaken the proof is not marked as seen, so one copy of it is read again. That does no more harm than a datagram that is delayed.
+
+## Five new excuses in the judge of chaos
+
+[Their author](nineteen-wrong-runs.md#where-the-judge-asked-for-more-than-is-promised) calls these corrections. Each agrees with a sentence that the documents already had, and has a test on both sides of its edge. But **each lets a run pass that failed before,** and the last three were [proposed and not made](#changes-that-were-proposed-and-not-made) earlier. Four expected failures pass only because of them. So a count of wrong runs under this judge cannot be compared with an earlier one.
+
+| the judge now allows | verdict |
+| --- | --- |
+| A stream whose first grant is `preempted` ranks last. | Looser, and accepted by the stated rule of preemption. In the four saved runs, such a stream had its base layer within 2.8 s. It also excused a saved start that had lost its rank in a crash, and its author was asked to narrow it. |
+| A start may wait while all its home's live neighbours are new. | Looser, and accepted, since the ledger's table of waits has that row. It also covered a home with no live neighbour, and its author was asked to narrow it. |
+| Others may slow down 3 s before the answer to a start that has waited for 600 s. | Looser, and accepted. It is exactly an earlier review's finding. |
+| The 615 s after a lost disk count only beside a live neighbour. | Looser, and accepted, as the ledger's page states it. One limit of `audit/test_answers.py` grew by 10 s, and the old one is kept for a neighbour that is there at once. |
+| A start's load is judged on a route that was withdrawn up to 0.1 s before it came. | Looser, and accepted. The old judge had no route to judge it on, and called it squeezed in on idle links. |
+
+## As strict since `cb7cfd6a`
+
+| test or checker | why |
+| --- | --- |
+| `lab/chaos/test_needless_preemptions.py`, now in `test_saved_runs.py` | Its five seeds are saved trials, and must break no promise at all. One was a bug that is fixed, and four pass by the first excuse above. |
+| `outside/history.py` and `valley.py` | They only keep results that they used to work out again. |
+| The stand-ins of `video/test_households.py` and `video/home.py` | They follow the code, for booked meetings. |
