@@ -14,6 +14,8 @@ This page compares those assumptions with the other side's own sources. It is mo
 
 The five cases of `tests/radio/linux/test_paged_packets.py` all failed before the first two fixes. They make paged packets with a packet socket and with `UDP_SEGMENT`, and no real driver was tried.
 
+**This reading missed the worst mismatch.** A run of the packages on Debian 12 then showed that the verifier of Linux 6.1 refused the gate's classifier and the relay's programs, since the services lack `CAP_PERFMON`. Their authors have mended that. The headers say nothing of the verifier's rules.
+
 ## What matches
 
 | subject | source | what was compared |

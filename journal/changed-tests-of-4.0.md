@@ -191,8 +191,8 @@ Those stories showed one older flaw. A held datagram that has overtaken the proo
 
 | the judge now allows | verdict |
 | --- | --- |
-| A stream whose first grant is `preempted` ranks last. | Looser, and accepted by the stated rule of preemption. In the four saved runs, such a stream had its base layer within 2.8 s. It also excused a saved start that had lost its rank in a crash, and its author was asked to narrow it. |
-| A start may wait while all its home's live neighbours are new. | Looser, and accepted, since the ledger's table of waits has that row. It also covered a home with no live neighbour, and its author was asked to narrow it. |
+| A stream whose first grant is `preempted` ranks last. | Looser, and accepted by the stated rule of preemption. In the four saved runs, such a stream had its base layer within 2.8 s. It also excused a saved start that had lost its rank in a crash, and has been narrowed. |
+| A start may wait while all its home's live neighbours are new. | Looser, and accepted, since the ledger's table of waits has that row. It also covered a home with no live neighbour, and has been narrowed. |
 | Others may slow down 3 s before the answer to a start that has waited for 600 s. | Looser, and accepted. It is exactly an earlier review's finding. |
 | The 615 s after a lost disk count only beside a live neighbour. | Looser, and accepted, as the ledger's page states it. One limit of `audit/test_answers.py` grew by 10 s, and the old one is kept for a neighbour that is there at once. |
 | A start's load is judged on a route that was withdrawn up to 0.1 s before it came. | Looser, and accepted. The old judge had no route to judge it on, and called it squeezed in on idle links. |
@@ -204,3 +204,15 @@ Those stories showed one older flaw. A held datagram that has overtaken the proo
 | `lab/chaos/test_needless_preemptions.py`, now in `test_saved_runs.py` | Its five seeds are saved trials, and must break no promise at all. One was a bug that is fixed, and four pass by the first excuse above. |
 | `outside/history.py` and `valley.py` | They only keep results that they used to work out again. |
 | The stand-ins of `video/test_households.py` and `video/home.py` | They follow the code, for booked meetings. |
+| `gate/test_plans.py`, weights at a later hop | It waits until the gate has started, as that file's other tests do. The limits are the same. |
+| `gate/towers.py` and `test_towers.py` | The fluid model has trains of packets now. Its author once made a full queue kinder to them, and added a short queue on a real kernel as the check. |
+| Slow processors, in `test_slow_relays.py`, `test_optimum_across_zones.py`, `test_a_busy_gateways_return.py` and `zones/test_power_cuts.py` | A slow relay now refuses starts. These tests hide the slowness from it, so their workloads and assertions stay as they were. |
+| `radio/capacity/hub.py` and `bridge.py` | They deliver probes at every step of 2 ms, which trials need. Three expected failures pass with the same assertions. |
+| `radio/capacity/test_shown.py` | Two tests of the blind rise went with it. Their successors bound the queue during a flood. |
+
+## Other changes since `cb7cfd6a`
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| The saved run 100079003000 | It was an expected failure over 20 seeds of losses, and is now a passing test with one. | Accepted. One of the 20 still fails, which the known issues say has no test. |
+| `make upgrade-test` | It starts from the packages of 3.0.0, and not 1.1.0. | Accepted, as a change of workload. The library of 1.x always sends a field that is now refused, so the old runs could not be played. No run has a library or a gate of 1.x now. |
