@@ -1,7 +1,7 @@
 # Which wrong answers no design avoids
 
 Nine of the 51 items that [the known issues](../docs/known-issues.md) marked **Wrong** at `017e4e53` had been called unavoidable. This page judges those and six more. It is model-reviewed, by a model that wrote none of the code and none of the claims. W numbers count the marked items in order.
-[A second review](#a-second-review-for-40), [a third](#a-third-review) and [a fourth](#a-fourth-review) follow. The third lists [all 51 items](#all-51-items), and the page ends with [what has become of the lines that it left marked](#the-23-lines).
+[A second review](#a-second-review-for-40), [a third](#a-third-review), [a fourth](#a-fourth-review) and [a fifth](#a-fifth-review) follow. The third lists [all 51 items](#all-51-items), and the fourth [the 23 lines that were then marked](#the-23-lines). The page ends with [the last 12](#the-12-lines).
 
 An item can lose its mark without a fix in two ways.
 
@@ -432,3 +432,59 @@ Twelve have lost their marks: 11 are fixed or have become a wait or a refusal, a
 | A household on the wrong link | still Wrong | If it answers no ping, and in two rarer cases. |
 | A raise that crosses a slight fall | Wrong, and new | It was seen in one run. |
 | Stalls at a busy gateway when a hub restarts | withdrawn | It was marked for a short time. [The measuring script had paused the senders](a-gateway-that-recovers-in-time.md#two-things-that-the-runs-found), and eight restarts without that pause were clean. |
+
+## A fifth review
+
+This part judges the claims and the removed marks since `cb7cfd6a`, when 12 lines were marked. It is model-reviewed by the standard of the third review, and its reviewer wrote none of the claims, and none of the code that they are about.
+
+### Two proofs of a size
+
+Both show that every design has some limit. Such a proof excuses only what lies beyond the limit of the best design, and not what lies beyond ours.
+
+| claim | what holds | what does not |
+| --- | --- | --- |
+| [A relay that slows down after it has admitted its streams](a-least-speed.md#what-failed) | It is late by the time of one event, as a paused relay is. | Lateness that grows with its streams or its neighbours. A least speed that we state ourselves lifts no mark. Its author withdrew the claim. |
+| [A shaper's burst that outlasts a trial](trying-unknown-air.md#what-no-design-avoids) | A burst that outlasts 30 s at the link's figure, which is about 70 MB at 20 Mbps. | A burst of between 2 MB and that, which a longer trial would find. |
+
+### Findings
+
+| case | verdict |
+| --- | --- |
+| A start is preempted just as its home admits it. | Nothing false. The base layers do not all fit, and the rule is stated. In the four saved runs it had its base layer within 2.8 s. This needed [a new excuse in the judge](changed-tests-of-4.0.md#five-new-excuses-in-the-judge-of-chaos). |
+| A misfiled household takes from the others until it is found. | A wait, where it is found. A fade and an uncounted flow look the same until the gate tries them. |
+| A false figure with `learn = false` | Accepted, since the operator has told the relay not to measure. |
+| A false figure on a Wi-Fi card, or beside a router with no relay | Rejected. Nobody has asked for that, and steps would be a design. |
+| An unfound household leaves the others as they would be with no shaper. | Rejected. That is not always so, and they are promised an equal share. |
+
+### What the reviewer's own cases showed
+
+All but the third row are from the authors' models or the simulator.
+
+| fix | cases | result |
+| --- | --- | --- |
+| Trains that find misfiled households | 60, with up to six that answer no ping | None was sure to be found behind a queue of 50 ms, or with `learn = false`. In one case the listed households got 535 kbps, against 2,400 with no shaper. |
+| The same, after its repair | 60 fresh and harder ones | In 20, a household was still unfound after 120 s, and in three the others were clearly worse off than with no shaper. The mark was restored. |
+| A relay that measures its processor | A real process beside 30 busy loops | While nearly idle it read 0.63 of a core, and could get 0.03. That case stays marked. A quota is now read. |
+| Trials with padding | 60 lasting fades | Nine lost packets again after the first 8 s. After a repair seven do, of which six are on a Wi-Fi card, and the other lost one packet. |
+| The deadlines of cuts | 70 fresh seeds of each of five faults, and 120 more deaths of a steward | No overload was late, and one stream gave way out of rank. Its author's own sweep then found a late one, so that line is marked again. |
+| A seat at a booked meeting | Reading, and one race that was run | A seat could undo a cap that could not be read, or a cap or stop that crossed it. Both were mended within minutes. |
+
+### The 12 lines
+
+Two are fixed, and one is fixed or tells nobody anything false. The other nine are still Wrong, most of them for fewer cases, and are now in six lines. **Three lines became one by merging, and a fourth was folded into another, so the count falls by more than was fixed.** With one new line, seven are marked. None describes the loss of a confirmed change.
+
+| line | state | note |
+| --- | --- | --- |
+| W9, a lost report in a crowd | fixed | A steward that is itself slow is in the line of slow relays. |
+| A raise that crosses a slight fall | fixed | Its cause was a report that was not repeated. |
+| A needless preemption in chaos | fixed, or nothing false | One of its five seeds was a stale reading. |
+| W14, rivals that lose contact | still Wrong | It had hidden a worse case. An overload can last 9 s where the guard is not the steward, and the way round is long. |
+| A steward that is dead or far | still Wrong | Only for a deep fall after a slight one. |
+| W11 and W22, slow relays preempt late | still Wrong | A relay that knows it is slow now refuses starts. This and the next two share a line. |
+| W25, stalls beside a starved relay | still Wrong | |
+| Slow stewards' optimum | still Wrong | Only if every possible steward has slowed down. |
+| W32, the first downloads | still Wrong | They now rise in steps, on most bridged radios. |
+| A household on the wrong link | still Wrong | If it answers no ping, behind a queue that is short and jittery, or overflowing. |
+| W40, a capacity that is tried again | still Wrong | On a Wi-Fi card, behind a very short queue, or behind a large burst. It shares the next line. |
+| W41, a fade behind a bridged radio | still Wrong | Its first losses are as long as before. |
+| A needless preemption on real relays | Wrong, and new | It was seen once, and is not traced. |
