@@ -458,15 +458,15 @@ Both show that every design has some limit. Such a proof excuses only what lies 
 
 ### What the reviewer's own cases showed
 
-All but the third row are from the authors' models or the simulator.
+Only the third row measured a real machine. The others used the authors' models and stand-ins, or the simulator.
 
 | fix | cases | result |
 | --- | --- | --- |
-| Trains that find misfiled households | 60, with up to six that answer no ping | None was sure to be found behind a queue of 50 ms, or with `learn = false`. In one case the listed households got 535 kbps, against 2,400 with no shaper. |
+| Trains that find misfiled households | 60, with up to six that answer no ping | Behind a queue of 50 ms, or with `learn = false`, no case had them all found. In one case the listed households got 535 kbps, against 2,400 with no shaper. |
 | The same, after its repair | 60 fresh and harder ones | In 20, a household was still unfound after 120 s, and in three the others were clearly worse off than with no shaper. The mark was restored. |
 | A relay that measures its processor | A real process beside 30 busy loops | While nearly idle it read 0.63 of a core, and could get 0.03. That case stays marked. A quota is now read. |
-| Trials with padding | 60 lasting fades | Nine lost packets again after the first 8 s. After a repair seven do, of which six are on a Wi-Fi card, and the other lost one packet. |
-| The deadlines of cuts | 70 fresh seeds of each of five faults, and 120 more deaths of a steward | No overload was late, and one stream gave way out of rank. Its author's own sweep then found a late one, so that line is marked again. |
+| Trials with padding | 60 lasting fades | Ten lost packets again after the first 8 s. After a repair seven do, of which six are on a Wi-Fi card, and the other lost one packet. |
+| The deadlines of cuts | 70 fresh seeds of each of five faults, and 120 more deaths of a steward | No overload was late, and one stream gave way out of rank. Its author then aimed a sweep at far senders, and five of 80 second falls were late. One is traced, and the line is marked again. The other four may be the proved limit, but nobody has shown that. |
 | A seat at a booked meeting | Reading, and one race that was run | A seat could undo a cap that could not be read, or a cap or stop that crossed it. Both were mended within minutes. |
 
 ### The 12 lines
