@@ -57,6 +57,40 @@ No run meets every target. "Never" means that a call beside its own household's 
 - Earlier runs on two other seeds chose `download_weight = 0.05`. At 0.08, video was 1.00 and 0.98, and downloads 0.97 and 1.05.
 - With `--rough` radios (seed 3, weight 0.036) an early version kept 82% of the bytes in its worst sector and phase, and calls gained 53 ms. With `--no-timestamps` (seed 2) the bytes were the same as with them, and a call beside the upload gained 69 ms. Neither was run again.
 
+### Trying to close the misses
+
+Three gates ran beside the fixed tree on eight seeds with Cubic and four with BBR, 24 evenings at once on 32 cores. Each cell has the median with Cubic and then with BBR. These seeds were used to compare the variants, and none of the variants was kept.
+
+| | the defaults | `download_weight` 0.057, and `DRAIN_S` 0.15 | the same weight, `DRAIN_S` 0.12, `LEAST_SHARE` 0.15 and `SAFE_SHARE` 0.97 |
+| --- | --- | --- | --- |
+| dry video, 1.1 times | 1.10, **1.06** | **1.08**, **1.04** | **1.08**, **1.03** |
+| dry downloads, 0.75 times | **0.73**, 0.80 | 0.78, 0.85 | 0.78, 0.86 |
+| each sector's bytes, 0.9 times | **0.77**, **0.75** | **0.77**, **0.74** | **0.78**, **0.75** |
+| the same, with a faded tower's sectors together | 0.95, 0.95 | 0.91, 0.91 | 0.93, 0.95 |
+| a call's added p95, 50 ms | 32, 37 | 41, 33 | 33, 33 |
+| its worst run, ms | **62** | 47 | 42 |
+
+- **The weight only moves along one line.** The link is full under both shapers, so video's gain is the downloads' loss. No weight meets both targets with BBR, and with Cubic the window is narrower than the spread between seeds.
+- **The worst sector was under the faded tower in 11 of the defaults' 12 runs.** That figure follows how unevenly the seed has dealt out connections, and it is lower on these seeds than on the nine above.
+- **A call's delay met its target in 11 of 12 runs with the defaults.** The miss was at the start of a fade. I did not find which change since `9de551a7`, or whether only the seeds, account for that. A quicker drain had no miss, but in 12 runs that is no proof, and it cost bytes.
+- **A run on five fresh seeds was spoilt,** since 30 evenings at once overloaded the host. Even dry calls gained 300 to 770 ms. Its medians were 1.06 and 1.09 for dry video, 0.82 and 0.87 for downloads, and 0.90 and 0.91 for the worst sector. Video in a fade was 2.12 and 2.03, against 1.85 and 1.78 for the tree that is told each rate, whose worst sector had 0.86 and 0.82.
+
+### Tests that failed under noise
+
+| test | cause | afterwards |
+| --- | --- | --- |
+| Two gates' uploads, 4 of 14 | The product. An upload counted as a film, and films yield only at a wait of 90 ms, so the test passed only while the price was still on its way. A quicker price made it fail in 9 of 10. A long upload now pays a download's price. | 0 of 10 |
+| Weights at a later hop, 4 of 4 | The test. Its 5 s included the start of the gate's process. | 0 of 2 |
+| A long download beyond the last relay | It did not fail in 18 runs. The least was 4,974 kbps against a limit of 4,961, so the margin is thin. Not traced. | |
+| A call beside uploads, with no timestamps, 3 of 10 at `cb7cfd6a` and 4 of 10 now | In the one trace that I read, the gate blamed the downloads just after a pause, which undoes the uploads' cut. | Open |
+
+A gate that started together with its relay also took a standing queue for the length of the route, in 3 of 5 runs. It probed for some seconds before it could count, and so thought the link idle. With that mended, none of 10 did.
+
+### Where the control loop's time goes
+
+`python -m benchmarks.tree`, once, on five cores of a machine that other work kept busy: 11% of a core when idle, 44% with 900 busy households, and 65% with 30 fades, in 88 MB. All 30 were followed within 0.9 s. The target of 20% is missed.
+When busy, a sampling profiler put 23% in the tree's step, 22% in the kernel's changes of classes, 12% in sending probes, 6% in reading totals and 5% in judging answers. No one part would halve it, and nothing was changed.
+
 ### The soak
 
 `make soak` now has calls and silences of a second. Its first run failed on two seeds of three: the relays' prices held downloads at 100 kbps on wires that were partly idle. With a floor of a quarter of an equal share, and no price on a wire under 60% load, one run of the same three seeds left no household worse off.
