@@ -107,7 +107,8 @@ def test_a_misfiled_household_that_answers_no_ping_is_found_and_an_innocent_one_
         print(f"found after {time.monotonic() - began:.1f} s")
         listed, stray, innocent = await rates(transfers)
         found = (await client.status()).gate.report.strays
-        assert found.pop("10.64.10.0/24", "South") in ("South", "Hill") and found == {"10.64.8.0/24": "Nörd"}
+        true_links = ("South",) if filed else ("South", "Hill")
+        assert found.pop("10.64.10.0/24", "South") in true_links and found == {"10.64.8.0/24": "Nörd"}
         assert listed > 2800 and listed + stray > 6000 and innocent > 14_000
 
     roofs.play("a", story)

@@ -240,6 +240,17 @@ def test_a_call_is_sure_of_an_equal_share_whatever_minimums_others_have(real_kbp
     assert not household.shares[0].is_tunnelling
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="seats shrink a call's share as they do a download's")
+def test_a_call_that_fits_beside_a_meetings_seats_comes_before_downloads():
+    """The seats take 9 Mbps of 13, and an equal share for all 14 households would be 0.95."""
+    towers = Towers(StatedLink("north", mbps=13))
+    viewers, _, [caller] = towers.add("north", 4), towers.add("north", 9), towers.add("north", kbps=640, calls=True)
+    for viewer in viewers:
+        towers.household(viewer).booked_kbps = 2250
+    warm(towers).run(20)
+    assert towers.tree.classes[0][household_class(towers.household(caller).number, Part.CALLS)].kbps > 640
+
+
 @pytest.mark.parametrize("kbps", [0, math.inf], ids=["idle", "downloading"])
 def test_a_new_call_runs_up_little_debt_before_the_gate_notices_it(kbps):
     """HTB charges a class the time that even borrowed bytes take at its rate, and a higher rate forgives none of it."""
