@@ -81,3 +81,7 @@ The two that gave way were the lowest ranks that would free that much, so we sus
 
 All five make the judge looser, so fresh seeds are counted under both judges.
 For the first, the home could hold back its `ok` until the steward has ruled again. That would only hide the same second without video from the judge, so we did not build it.
+
+## The final sweep
+
+The question, written before machines were borrowed for it: how many of 5,000 fresh seeds are wrong on the frozen protocol, under the old judge and under the corrected one? They take half an hour of all 32 cores here, which the check on real processes needs at the same time.
