@@ -26,6 +26,18 @@ The first four rows are from the packet models in `tests/radio/capacity`, and th
 Downloads from a radio whose figure is true have the same rate after 6 s: 13,650 kbps, against 13,670 with `learn = false`. They take about 3 s to reach it, once in a relay's run.
 After a fade, three streams have all their layers again in 3 to 17 s. A failed trial keeps a queue of about 20 ms for a second or two, about every 8 s.
 
+## What it costs in ragged air
+
+This is one busy evening of the second village on ns-3, with bridged radios whose bytes are not counted, on seed 1. One run of each cannot tell small differences from chance.
+
+| design | % of base lost | % ruined seconds | picture | served | % control |
+| --- | --- | --- | --- | --- | --- |
+| before | 3.05 | 9.6 | 46.8 | 0.990 | 3.9 |
+| a trial after every urgent cut | 1.17 | 3.1 | 43.5 | 0.899 | 8.5 |
+| a trial only past what was carried at the last loss (chosen) | 2.20 | 9.4 | 45.1 | 0.965 | 5.6 |
+
+A burst of starts made a queue, and the cut for that delay then stood for 23 s, since trials need calm within two hops. The last row also sends a relay's pairs with no pause between them, as Linux does.
+
 ## What no design avoids
 
 **A shaper's burst that outlasts the trial.** In one history a fade has ended. In the other it lasts, behind a token bucket that holds more than the relay will send before it decides.
