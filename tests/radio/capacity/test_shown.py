@@ -18,7 +18,7 @@ class Flood:
         self.true_kbps, self.stream_share, self.wanted_kbps = true_kbps, stream_share, math.inf
         self.unused_share = 0  # of the stream's
         self.shown, self.kbps, self.is_answered = ShownSpeed(), 0, True
-        self._now = self._sent_bytes = self._wait_s = self._probed_wait_s = 0
+        self._now = self._sent_bytes = self.wait_s = self._probed_wait_s = 0
 
     def run(self, seconds):
         """Returns the longest wait."""
@@ -27,11 +27,11 @@ class Flood:
             self._now += TICK_S
             self._sent_bytes += self.kbps * TICK_S * 125 / PAYLOAD
             used = self.stream_share - self.unused_share
-            self._wait_s = max(self._wait_s + (self.kbps / self.true_kbps + used - 1) * TICK_S, 0)
-            longest_s = max(longest_s, self._wait_s)
+            self.wait_s = max(self.wait_s + (self.kbps / self.true_kbps + used - 1) * TICK_S, 0)
+            longest_s = max(longest_s, self.wait_s)
             spare = 0.98 - 1.1 * self.stream_share
             is_full = self.kbps >= 0.85 * spare * min(self.shown.kbps, FIGURE_KBPS)
-            reading, self._probed_wait_s = Reading(self._probed_wait_s, self.is_answered, 0), self._wait_s
+            reading, self._probed_wait_s = Reading(self._probed_wait_s, self.is_answered, 0), self.wait_s
             self.shown.wants_probes(self._now, Counts(round(self._sent_bytes), 0))
             fenced = Fenced(is_full, 0, used, 1 - self.stream_share, spare)
             self.shown.step(self._now, reading, 0, fenced, 0)
@@ -54,6 +54,14 @@ def test_a_true_figure_is_reached_and_the_next_flood_has_it_at_once():
     flood.run(100)
     flood.wanted_kbps = math.inf
     assert flood.run(TICK_S) == 0 and flood.kbps == pytest.approx(0.76 * FIGURE_KBPS)
+
+
+def test_a_radios_silence_delays_the_steps_by_under_2_s():
+    calm, disturbed = Flood(FIGURE_KBPS, 0.2), Flood(FIGURE_KBPS, 0.2)
+    calm.run(5), disturbed.run(2)
+    disturbed.wait_s = 0.3
+    disturbed.run(5)
+    assert disturbed.kbps > calm.kbps
 
 
 def test_no_step_is_taken_without_a_receipt():

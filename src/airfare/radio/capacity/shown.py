@@ -23,6 +23,8 @@ WARY_STEP, NEAR = 0.4, 1.3  # Steps are this much of that, until it is this far 
 CLEAR_S, QUEUED_S = 0.005, 0.015  # A step needs a shorter wait than the first. The second withdraws the latest steps.
 PROVING_PROBES = 8  # Those are the ones that fewer clear probes have followed, since a burst and a queue fill slowly.
 FIRST_TRY_GAP_S, TRY_GAP_S = 1.0, 8.0  # while its fence is full. The first wait may have had another cause.
+LEAP_S = 0.1  # Steps cannot make so long a wait before they are withdrawn.
+LATE_S, CATCH_UP_S = 0.2, 0.6  # After a tick this late, senders on the same machine send in bursts for a while.
 GAIN = 1.05  # A try that raises the speed by less has failed.
 LEAST_FREE = 0.1  # of the airtime. Others' figures may be too low, and must not make a link seem far faster than it is.
 SAFE = 0.85  # of the speed that an overload shows
@@ -59,7 +61,7 @@ class ShownSpeed:
         self._unreserved = 1.0  # as of the last tick
         self._doubt = Doubt(gap_s=FIRST_TRY_GAP_S / 2)
         self._counted: tuple[float, int] | None = None  # a time, and the bytes sent by then
-        self._busy_at = self._idly_probed_at = self._cut_at = -math.inf
+        self._busy_at = self._idly_probed_at = self._cut_at = self._late_at = -math.inf
 
     @property
     def sent_kbps(self) -> float:
@@ -83,6 +85,7 @@ class ShownSpeed:
         before, self._counted = self._counted, (now, counts.sent) if counts else None
         if before and counts and now > before[0]:
             self._rates_kbps.append(PAYLOAD * max(counts.sent - before[1], 0) / 125 / (now - before[0]))
+            self._late_at = now if now > before[0] + LATE_S else self._late_at
             self._busy_at = now if self._rates_kbps[-1] > BUSY_KBPS else self._busy_at
         self.is_busy = now < self._busy_at + BUSY_S
         if now >= self._cut_at + SETTLE_S:
@@ -108,7 +111,7 @@ class ShownSpeed:
             if is_clear and fenced.is_full and self.is_busy and self._doubt.is_due(now, TRY_GAP_S):
                 self._begin_try(free)
         elif wait_s > QUEUED_S and self._steps:
-            self._end_try(now, self._steps[0][1] / free)
+            self._withdraw(now, wait_s, free)
         elif self._tried_from_kbps and not self._steps:  # Either its figure limits it now, or its senders do.
             self._end_try(now, math.inf if fenced.is_full else self._calm_kbps / free)
         elif is_clear:  # It left at the last tick, and vouches for the rate before that.
@@ -125,6 +128,15 @@ class ShownSpeed:
             self.kbps = min(max(kbps, least_kbps), self.kbps)
             self._cut_at, self._doubt = now, Doubt(now)
             self._steps.clear()
+
+    def _withdraw(self, now: float, wait_s: float, free: float) -> None:
+        """A wait that has another cause shows no limit, so the steps are only taken again."""
+        proved_kbps = self._steps[0][1]
+        if wait_s > LEAP_S or now < self._late_at + CATCH_UP_S:
+            self._calm_kbps, self._steps = proved_kbps, deque([(self._clear_probes, proved_kbps)])
+            self._late_at = now if wait_s > LEAP_S else self._late_at  # That queue takes some time to drain.
+        else:
+            self._end_try(now, proved_kbps / free)
 
     def _begin_try(self, free: float) -> None:
         self._calm_kbps, self._wary_under_kbps = self.sent_kbps, NEAR * free * self.kbps
