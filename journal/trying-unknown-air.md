@@ -24,7 +24,7 @@ The first four rows are from the packet models in `tests/radio/capacity`, and th
 | the first flood from a radio that claims 200 Mbps for 20 | about 650 base packets lost | none |
 
 Downloads from a radio whose figure is true have the same rate after 6 s: 13,650 kbps, against 13,670 with `learn = false`. They take about 3 s to reach it, once in a relay's run.
-After a fade, three streams have all their layers again in 3 to 17 s. A failed trial keeps a queue of about 20 ms for a second or two, about every 8 s.
+After a fade, three streams have all their layers again in 3 to 13 s. A failed trial keeps a queue of about 20 ms for a second or two, about every 8 s.
 
 ## What it costs in ragged air
 
@@ -67,9 +67,11 @@ A stream's trial has the same weakness, but needs only a layer's worth of paddin
 5. **A wait of 20 ms is early enough for downloads.** A shaper's burst hides another 20 ms, so they were four steps too far by then, and 6 of 208 base packets were lost.
 6. **Quicker probes would hasten the second cut of an overload.** They gained 0.05 s. The time goes to the 0.6 s that the first cut needs to reach the senders, and to the queue.
 7. **A queue surely holds two packets at the link's load.** Beside a rival, that was longer than the whole queue. The reviewer's 60 fresh cases had four with later losses on bridged radios. With the pairs' own gap in its place, they have one.
+8. **A wait that recurs tells a limit from a hiccup.** Going on after the first wait kept a flood at the limit for longer, and it lost base packets in 4 runs of 5 under noise. Only a wait after a late tick, or one too long for the steps to have made, is now excused.
 
 ## What is left
 
+- With every process paused for up to 0.4 s about every 4 s, the two floods from a radio that claims too much lost base packets in 3 runs of 10. Two lost one packet. The third lost a run of consecutive ones, and is not traced. Before, the second flood lost none but was too slow in 3 runs of 5.
 - A queue of under about 15 ms, or 15 kB among several relays, has no room for even a pair of padding from each.
 - A Wi-Fi card still raises upper layers on a chance. Six of those 60 cases, with queues of 150 kB or less and no demotion in the model, lose packets again.
 - The steps are of an interface's pace, so a flood that turns to an untried link can use what its busy links have shown. They also count airtime that a granted stream is not using.
