@@ -122,6 +122,13 @@ def test_a_lasting_fade_costs_wi_fi_cards_with_a_short_queue_packets_only_once()
     assert max(hub.run(120)) < 2 * FIRST_LOSSES_S
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the relays of one channel learn unequal capacities")
+def test_a_rival_that_leaves_three_relays_a_quarter_of_the_air_costs_packets_only_once():
+    hub = Hub([LADDER] * 3, 60_000, is_shared=True, is_upward=True)
+    hub.rival.kbps = 14_000
+    assert max(hub.run(90)) < FIRST_LOSSES_S
+
+
 def test_an_idle_link_stays_slow_for_as_long_as_its_fade_lasts():
     bridge = Bridge(is_only_link=True)
     bridge.true_kbps = 1500
