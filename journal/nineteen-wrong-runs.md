@@ -82,6 +82,23 @@ The two that gave way were the lowest ranks that would free that much, so we sus
 All five make the judge looser, so fresh seeds are counted under both judges.
 For the first, the home could hold back its `ok` until the steward has ruled again. That would only hide the same second without video from the judge, so we did not build it.
 
+## Fresh seeds
+
+These are 1,635 fresh seeds at `57c25553`: 1,045 of the usual kinds, 399 aimed at stewards and 191 with many paths. The target of 5,000 with no wrong run is not met. The code also has the changes to overloads and slow relays that were made meanwhile.
+
+| judge | wrong | late |
+| --- | --- | --- |
+| as it was at `cb7cfd6a` | 3 | 2 |
+| with the five corrections | 2 | 2 |
+
+| seed | what chaos found |
+| --- | --- |
+| 84500557 | A preemption that only the corrected judge passes. |
+| 100084500179 | An overload, and a start that seems squeezed in. Its home had admitted it just before a fade, and then took steps of 1.5 s, so the `ok` came 2 s later. It is the same at `cb7cfd6a`. |
+| 100084600102 | An overload that lasts 0.65 s too long, among starved stewards. It is not traced. |
+
+Neither of the last two is saved as a test. An earlier 436 seeds that were aimed at stewards had one wrong run, 100084400288.
+
 ## The final sweep
 
 The question, written before machines were borrowed for it: how many of 5,000 fresh seeds are wrong on the frozen protocol, under the old judge and under the corrected one? They take half an hour of all 32 cores here, which the check on real processes needs at the same time.
