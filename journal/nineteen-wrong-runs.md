@@ -102,3 +102,23 @@ Neither of the last two is saved as a test. An earlier 436 seeds that were aimed
 ## The final sweep
 
 The question, written before machines were borrowed for it: how many of 5,000 fresh seeds are wrong on the frozen protocol, under the old judge and under the corrected one? They take half an hour of all 32 cores here, which the check on real processes needs at the same time.
+
+It ran 5,040 seeds at `7413dec5`, on 24 machines of 8 cores. Each machine took 210 seeds: 15 from 84100000, six from 100084115000, two from 50084121000 and one from 60084123000, in steps of 1,000. Seeds 84100000 to 84100209 had been run once on earlier code.
+
+| judge | wrong | late |
+| --- | --- | --- |
+| as it was at `cb7cfd6a` | 7 | 24 |
+| with the five corrections | 6 | 24 |
+
+At `2645efb2`, 19 of 5,024 were wrong and 25 late. The protocol was frozen before this sweep, so none of these is mended.
+
+| seed | what chaos found | cause |
+| --- | --- | --- |
+| 100084115181 | An overload of 2.38 s, in fair conditions | Two relays came into earshot again. Each had given up the other's steward earlier, and so claimed nothing there until it had answered, 1.3 s later. A start was admitted meanwhile. The preemption then needed 1.1 s more. It is the same at `cb7cfd6a`. |
+| 84102002 | Utility at 31% of the optimum | A link fell by 0.7%, which added 0.05% to a load of 94%. Its guard had no receipt after 0.56 s, and so stopped treating the fall as a wobble. It gave a notice whose deadline had already passed, and every guard of the village pinned its streams. The slow disk had no part. The seed passes at `cb7cfd6a`, and we did not find out whether that is by its draws. |
+| 100084115184 | Starts unanswered for 32 s | After starved stewards and a hub's takeover, 15 starts queued in five zones. A start lost its turn in each zone whenever another had it queued, so they were worked off in waves of about 4 s. |
+| 100084119164 | A start unanswered for 23 s | Starved relays and two new routes took 16 s. Then a hub that was up to 1 s away took over, and needed 6 s to clear the start. |
+| 100084116012, 100084119030 | Overloads that lasted 0.11 and 0.24 s too long, among starved stewards | They are not traced. |
+| 84107005 | A dip at the end of a wait of ten minutes | The corrected judge passes it. |
+
+The first four are strict expected failures in `test_saved_runs.py`.

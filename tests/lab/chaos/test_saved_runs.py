@@ -122,3 +122,18 @@ def test_a_promise_of_time_is_kept_whichever_datagrams_are_lost(seed, promise):
     """At least one seed in three fails."""
     for losses_seed in None, *range(1, 20):
         assert promise not in play(seed, losses_seed).broken
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/nineteen-wrong-runs.md")
+@pytest.mark.parametrize(
+    ("seed", "promise"),
+    [
+        pytest.param(100084115181, "overload", id="rivals that meet again end their overload in time"),
+        pytest.param(84102002, "optimum", id="a late receipt for a wobble pins no stream"),
+        pytest.param(100084115184, "recovery", id="a backlog that crosses five zones is worked off"),
+        pytest.param(100084119164, "recovery", id="a start is answered after new routes and a distant hub's takeover"),
+    ],
+)
+def test_an_open_bug_of_one_saved_run_is_mended(seed, promise):
+    assert promise not in play(seed).broken
