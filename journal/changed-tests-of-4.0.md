@@ -221,5 +221,5 @@ Those stories showed one older flaw. A held datagram that has overtaken the proo
 | The saved run 100079003000 | It was an expected failure over 20 seeds of losses, and is now a passing test with one. | Accepted. One of the 20 still fails, which the known issues say has no test. |
 | `make upgrade-test` | It starts from the packages of 3.0.0, and not 1.1.0. | Accepted, as a change of workload. The library of 1.x always sends a field that is now refused, so the old runs could not be played. No run has a library or a gate of 1.x now. |
 | The saved runs 100096100255, 100083506022, 100083514077 and 100083011151 | These expected failures pass, and the last was deleted for its 70 s. | Accepted. The last two pass only since other changes moved their draws, so another run of their kind is an expected failure. |
-| A misfiled household in `gate/test_towers.py`, which is new | Its innocent neighbour may also be placed on its true tower. | Accepted. The rates that it demands are the same. |
+| A misfiled household in `gate/test_towers.py`, which is new | Its innocent neighbour, if that is unlisted, may also be placed on its true tower. | Accepted. The rates that it demands are the same. |
 | The relays on ns-3 | They send consecutive probes with no jitter between them. | Accepted, since a real relay sends them in one loop. It makes pairs of probes more exact than before, so figures from ns-3 may gain by it. |

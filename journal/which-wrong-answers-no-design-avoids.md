@@ -452,6 +452,7 @@ Both show that every design has some limit. Such a proof excuses only what lies 
 | --- | --- |
 | A start is preempted just as its home admits it. | Nothing false. The base layers do not all fit, and the rule is stated. In the four saved runs it had its base layer within 2.8 s. This needed [a new excuse in the judge](changed-tests-of-4.0.md#five-new-excuses-in-the-judge-of-chaos). |
 | A misfiled household takes from the others until it is found. | A wait, where it is found. A fade and an uncounted flow look the same until the gate tries them. |
+| A call loses packets beside a booked meeting, or on a faded uplink whose gate keeps being paused. | Nothing false. A booking comes before equal shares, as its page says, and that call needed about all of its share. An upload has crossed its link before the gate sees it. |
 | A false figure with `learn = false` | Accepted, since the operator has told the relay not to measure. |
 | A false figure on a Wi-Fi card, or beside a router with no relay | Rejected. Nobody has asked for that, and steps would be a design. |
 | An unfound household leaves the others as they would be with no shaper. | Rejected. That is not always so, and they are promised an equal share. |
