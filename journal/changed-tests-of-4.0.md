@@ -223,3 +223,6 @@ Those stories showed one older flaw. A held datagram that has overtaken the proo
 | The saved runs 100096100255, 100083506022, 100083514077 and 100083011151 | These expected failures pass, and the last was deleted for its 70 s. | Accepted. The last two pass only since other changes moved their draws, so another run of their kind is an expected failure. |
 | A misfiled household in `gate/test_towers.py`, which is new | Its innocent neighbour, if that is unlisted, may also be placed on its true tower. | Accepted. The rates that it demands are the same. |
 | The relays on ns-3 | They send consecutive probes with no jitter between them. | Accepted, since a real relay sends them in one loop. It makes pairs of probes more exact than before, so figures from ns-3 may gain by it. |
+
+The reviewer ran all 77 cases of the model checks at `ebe3e5f8`, after the protocol's last change. None failed, in 7.7 million states. It did not run the mutants, the adversary or the authors' real-time tests.
+Chaos seldom has a long ledger, many ended streams or a crowd that resumes. So the reviewer also played 135 fresh seeds with the new rules for those forced on, and none was wrong.

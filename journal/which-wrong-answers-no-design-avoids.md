@@ -472,7 +472,7 @@ Only the third row measured a real machine. The others used the authors' models 
 
 ### The 12 lines
 
-Two are fixed, and one is fixed or tells nobody anything false. The other nine are still Wrong, most of them for fewer cases, and are now in six lines. **Three lines became one by merging, and a fourth was folded into another, so the count falls by more than was fixed.** With one new line, seven are marked. None describes the loss of a confirmed change.
+Two are fixed, and one is fixed or tells nobody anything false. The other nine are still Wrong, most of them for fewer cases, and are now in six lines. **Three lines became one by merging, and a fourth was folded into another, so the count falls by more than was fixed.** With three new lines, nine are marked. None describes the loss of a confirmed change.
 
 | line | state | note |
 | --- | --- | --- |
@@ -486,6 +486,8 @@ Two are fixed, and one is fixed or tells nobody anything false. The other nine a
 | Slow stewards' optimum | still Wrong | Only if every possible steward has slowed down. |
 | W32, the first downloads | still Wrong | They now rise in steps, on most bridged radios. |
 | A household on the wrong link | still Wrong | If it answers no ping, behind a queue that is short and jittery, or overflowing. |
-| W40, a capacity that is tried again | still Wrong | On a Wi-Fi card, behind a very short queue, or behind a large burst. It shares the next line. |
+| W40, a capacity that is tried again | still Wrong | On a Wi-Fi card, behind a very short queue or a large burst, and now and then beside a hidden rival. It shares the next line. |
 | W41, a fade behind a bridged radio | still Wrong | Its first losses are as long as before. |
 | A needless preemption on real relays | Wrong, and new | It was seen once, and is not traced. |
+| Rivals that come into earshot again | Wrong, and new | [Chaos found it](nineteen-wrong-runs.md) in one run of 5,040. It is older than these changes. |
+| A late receipt for a wobble | Wrong, and new | Likewise one run. That seed passes at `cb7cfd6a`, so these changes may have caused it. |
