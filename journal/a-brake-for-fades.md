@@ -8,7 +8,7 @@ packets. Why did the relays take so long?
 1. **No capacity could fall while a start was being decided.** That rule kept a start's own control traffic from getting it refused. On a busy evening some start is nearly always
    being decided, and one link lost half of its packets for four seconds without one cut. The starts' base layers now count toward the floor under which caution does not go.
 2. **A lower capacity is slow and blunt.** The guess fell 0.55 s into a fade, when 500 packets were already queued, and it left upper layers on the link. The queue then stood
-   at 0.3 s for three seconds. A brake now takes upper layers off that one link within about 0.25 s. `docs/wifi.md` at `938e6bbb` has the rule.
+   at 0.3 s for three seconds. A brake now takes upper layers off that one link within about 0.25 s. `docs/mixed-meshes.md#wi-fi` at `938e6bbb` has the rule.
 3. **The harness hid some of the loss.** ns-3 reports nothing when a full queue drops a packet, where Linux counts it. It is now counted.
 
 A loss that comes with a slower modulation also no longer lowers the link's share, or its neighbours'. It is the guess that is wrong then, and that falls by itself.
@@ -43,7 +43,7 @@ The brake halves the loss, and removes most of the seconds in which a stream los
 
 ## Results
 
-With RTS/CTS, the brake and the rule for faint neighbours together, at `051ddbd`. Bold figures miss our aims. `docs/wifi.md` at `938e6bbb` explains the columns, and has the
+With RTS/CTS, the brake and the rule for faint neighbours together, at `051ddbd`. Bold figures miss our aims. `docs/mixed-meshes.md#wi-fi` at `938e6bbb` explains the columns, and has the
 settled runs and rougher air.
 
 | evening | % lost | % of base lost | % bad | % ruined | longest spell, s | picture | served | switches a minute | outages a minute | % control |

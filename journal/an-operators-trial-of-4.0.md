@@ -78,7 +78,7 @@ So the job was scaled down to 2.25 Mbps for four viewers of a live stream of 1.5
 | a segment of 2 s takes, s | 1.0 to 1.2 | 1.8 to 2.1 |
 | the call of a household with no seat | **14 to 34% lost in its worst 15 s, with a p95 of 1.2 to 1.6 s** | none lost, with a p95 under 1 ms |
 
-That call needed 0.64 Mbps, and the mean equal share beside the viewers was about 0.69. The downloads went on meanwhile. This is now [a known issue](../docs/known-issues.md#routers-and-the-gate), and is not mended.
+That call needed 0.64 Mbps, and the mean equal share beside the viewers was about 0.69. The downloads went on meanwhile. This is now [a known issue](../docs/known-issues.md#households), and is not mended.
 In the 15 s around the relay's restart, the same call had a p95 of 120 to 290 ms, and lost up to 0.8%.
 
 ## What else was found

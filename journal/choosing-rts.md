@@ -4,7 +4,7 @@
 No relay turned it on. Should it always be on, and if not, what should a relay measure?
 
 **Answer.** It is on at a radio that sends a stream to a neighbour which hears a relay that the radio itself does not. Beacons carry
-what is needed to see that. [docs/wifi.md](../docs/wifi.md#rtscts) has the rule.
+what is needed to see that. [docs/mixed-meshes.md](../docs/mixed-meshes.md#rtscts) has the rule.
 
 ## Always on is wrong
 

@@ -4,7 +4,7 @@
 promise kept. How can a relay find what its links really carry, without losing packets to find out?
 
 **Answer.** Watch each link's queue. Cut with the neighbours when it is long, raise only when every queue nearby is short and
-the last raise is in use, and otherwise hold still. [docs/wifi.md](../docs/wifi.md) has the rules.
+the last raise is in use, and otherwise hold still. [docs/mixed-meshes.md](../docs/mixed-meshes.md#wi-fi) has the rules.
 
 The meshes: a *cell* of 8 links that all hear each other; a *chain* of 7 hops; two *hidden* senders to one receiver; a link in
 the *middle* of two that do not hear each other; a *ring* of five conflicts; and villages of 30 relays on three channels,

@@ -52,7 +52,7 @@ The rules differ by one line, `LinkState._share`, and [the script](experiments/u
 
 ## Testing against a version that does not exist
 
-`tests/releases/next_version.py` copies the source and makes every change that [the rules](../docs/upgrading.md#for-developers-changing-a-format)
+`tests/releases/next_version.py` copies the source and makes every change that [the rules](../docs/install.md#for-developers-changing-a-format)
 allow: a format that this version cannot read, a new field on everything in the old format, new kinds of part and entry, and additions to the
 store. Real processes of both versions then share a mesh.
 

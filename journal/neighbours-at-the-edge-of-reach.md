@@ -4,7 +4,7 @@
 control traffic more than doubled, and took 23% of the air in village 1. Even in still air, one start waited 33 s. Whom must a relay wait for, and how?
 
 **Answer.** Two relays let each other go if the signal is weak, either misses most of the other's beacons, and no route needs the link. For the rest, a read that holds up a base layer asks again
-after each round trip. [docs/wifi.md](../docs/wifi.md#faint-neighbours) has the rule.
+after each round trip. [docs/mixed-meshes.md](../docs/mixed-meshes.md#faint-neighbours) has the rule.
 
 ## Asking again
 

@@ -127,7 +127,7 @@ Two show [a proved limit](../docs/promises.md#proved-limits), a *long loss*: riv
 | D64 | A village fetches each live segment once, and gets no viewers 5 s after its death. | **late**: by 0.14 s | `live-channel-in-a-village` |
 | D65 | Seven stock players ride out a fade and a restart. | not checked | `make players` |
 
-## [Upgrades](../docs/upgrading.md), operating and [the map](../docs/operating.md#the-map)
+## [Upgrades](../docs/install.md#upgrading), operating and [the map](../docs/operating.md#the-map)
 
 | id | promise | verdict | checked by |
 | --- | --- | --- | --- |

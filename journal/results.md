@@ -500,7 +500,7 @@ These are of `766372e`, unless another commit is named. The reference valleys we
 - **Shapers.** On `valley`, other delay was 155 ms against an aim of 150, and downloads were 85% of the fixed shaper's against 90%. One more run at the end had 130 ms and 98%. On `crowded` the worst player loses.
   We [changed the measure](lending-airtime.md#a-crowd) after seeing that evening, to count frozen time as 0. On the first measure airfare trails there, by 55.1 to 59.0. [The tables](../docs/packets.md#results) are of the code just before `fb46df6`; one run of each evening at the end gave 86.1, 25.9 and 89.6.
 - **Players.** [`make players`](../docs/video.md#which-players-work) fails: GStreamer gave up in one blackout that it survived from nginx, and dash.js froze for 2.8 s while starting in a village at a round trip of 0.6 s.
-- **802.11.** One village's control traffic takes 5.2% of the air against an aim of 5%, and another misses on two evenings of three (`docs/wifi.md` at `938e6bbb`). Fast fading still doubles control traffic.
+- **802.11.** One village's control traffic takes 5.2% of the air against an aim of 5%, and another misses on two evenings of three (`docs/mixed-meshes.md#wi-fi` at `938e6bbb`). Fast fading still doubles control traffic.
 - **Outages** [end within a round trip and 0.5 s](coming-back-in-time.md) only on average, and only when a link or a partition mends.
 - **Size.** There are [about 34,800 lines](the-fields-words.md) against a budget of 30,500, and three harnesses of players and namespaces where there should be one.
 

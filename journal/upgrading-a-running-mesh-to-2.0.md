@@ -30,7 +30,7 @@ These are the results at 215330fc, one run each, with seed 492015. All four kept
 | `with-kills` | the same, with 17 kills before a migration had committed | 793 | 277 | 3,455 kbps | 95% | 1.3 s |
 
 As a control, I upgraded the gate last (the order `bcdegfha`). All four downloads were held down, the worst to 48 kbps, for 426 household-seconds in all. Nothing else was broken.
-So the check can fail, and the order matters. docs/upgrading.md had not said to begin with the gates, and now does.
+So the check can fail, and the order matters. docs/install.md#upgrading had not said to begin with the gates, and now does.
 
 The namespaces have no dpkg or systemd. [experiments/upgrade/check.sh](experiments/upgrade/check.sh) covered those once, on amd64, in the machine of `make deb-test`: `apt-get` upgraded a running relay, gate and map from 1.1.0, no service failed, and a capped stream came back.
 It also showed that apt removes `airfare-map` unless the command names its new package too.

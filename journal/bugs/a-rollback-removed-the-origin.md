@@ -2,7 +2,7 @@
 
 **Found by** a tester of the operator's tools.
 
-**How it showed.** In apt's simulation, the command in `docs/upgrading.md` at `938e6bbb` removed `airfare-origin` and `airfare-map`. Their removal disables their services.
+**How it showed.** In apt's simulation, the command in `docs/install.md#upgrading` at `938e6bbb` removed `airfare-origin` and `airfare-map`. Their removal disables their services.
 
 **Cause.** Both depend on the same version of `airfare`, and the command named only that package.
 

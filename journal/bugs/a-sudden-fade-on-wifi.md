@@ -13,4 +13,4 @@
 
 **The cause.** The packets that are already in the radio's queue are lost or late before any reading shows the fade, so no relay can save those. A bridged radio reports nothing, so its capacity is learned from probes, in steps.
 
-**What was tried.** Nothing new. [Lending airtime](../lending-airtime.md) tells of a steadier demotion, which removed the loss in one chain, and why it was not adopted. The losses of up to 10 s in whole evenings (`docs/wifi.md` at `938e6bbb`) have no quick test.
+**What was tried.** Nothing new. [Lending airtime](../lending-airtime.md) tells of a steadier demotion, which removed the loss in one chain, and why it was not adopted. The losses of up to 10 s in whole evenings (`docs/mixed-meshes.md#wi-fi` at `938e6bbb`) have no quick test.

@@ -40,7 +40,7 @@ Some of the loss had [another cause](a-lost-pulse-refuses-a-start.md). All these
 ## Asking a common neighbour
 
 Most of those silent neighbours had dismissed us too, or did not count us at all. Only their word of it was lost, for up to the 40 s after which the radio forgets them. Nearly every such pair had five or more neighbours in common.
-So a relay now [asks one of those](../../docs/wifi.md#faint-neighbours) what the other's last beacon said (`radio/hearsay.py`). The rule for parting is the same as before: both are weak and lossy, and neither needs the other.
+So a relay now [asks one of those](../../docs/mixed-meshes.md#faint-neighbours) what the other's last beacon said (`radio/hearsay.py`). The rule for parting is the same as before: both are weak and lossy, and neither needs the other.
 Unlike leaving a dismissed relay nothing, this does not act on one side's view, nor in an outage that no third relay hears through. A relay also dismisses one that it hears only one way, which it used not to.
 
 The same village then served 93.0%, refused one start, which was toward the dead relay, and answered every start that was sent after its first 2 s within 10 s. Six of those first ones took 10 to 30 s. Control traffic took 17% of the air.

@@ -13,7 +13,7 @@ from .routers import Routers
 from .stage import Ladder, Stage
 
 LAYER_MARKS = (7, 6, 5, 4, 3, 2)
-"""From docs/wifi.md."""
+"""From docs/mixed-meshes.md."""
 _STAMP = struct.Struct("!dB")
 _TIMEVAL = struct.Struct("ll")
 SO_TIMESTAMP, SO_SNDBUFFORCE, SO_RCVBUFFORCE = 29, 32, 33

@@ -1,4 +1,4 @@
-"""A busy mesh of routers is upgraded from the Debian package of 3.0.0 to this version's, as docs/upgrading.md says.
+"""A busy mesh of routers is upgraded from the Debian package of 3.0.0 to this version's, as docs/install.md says.
 
     make upgrade-test
 

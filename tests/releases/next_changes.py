@@ -1,6 +1,6 @@
 """The changes of a made-up next release. `next_version.py` copies this file into it, and raises its `FORMAT`.
 
-It makes every kind of change that docs/upgrading.md allows: a new format that this version cannot read, additions to
+It makes every kind of change that docs/install.md allows: a new format that this version cannot read, additions to
 the old format, and additions to the store.
 """
 

@@ -271,7 +271,7 @@ def _households(status: RelayStatus) -> Iterator[Finding]:
         elif gate.report.trouble:
             level, mend = Level.WARN, "No plan holds meanwhile. See docs/gate.md, under What it needs."
         else:
-            level, mend = Level.WARN, "`airfare radios` tries each radio and says why it fails. See docs/radios.md."
+            level, mend = Level.WARN, "`airfare radios` tries each radio and says why it fails. See docs/tree.md."
         yield from (Finding(level, "gate", fact, mend) for fact in gate.troubles())
         mend = "Put it on that link in the households' file, and reload. `airfare links` lists all such households."
         yield from (Finding(Level.WARN, "gate", fact, mend) for fact in gate.report.stray_words()[:MOST_STRAYS])

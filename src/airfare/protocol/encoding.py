@@ -1,6 +1,6 @@
 """The plain values that every message is made of, the identifiers of relays and links, and their encoding.
 
-Identifiers are hashes of names, and are so long that nothing needs to look for a clash. docs/transport.md has the odds.
+Identifiers are hashes of names, and are so long that nothing needs to look for a clash. docs/protocol.md has the odds.
 """
 
 from hashlib import blake2b
