@@ -30,6 +30,46 @@ The trials had three cores of a host whose load varied between 30 and 70, and De
 
 The first change costs picture: most of a crowd has its base layers for up to 15 s longer. It acts only at a home with over 400 stalled streams.
 
+## The final runs
+
+**The aim is met for the gateway's own faults on Linux radios, and missed for three faults.** The Linux run was at `bcebbf5f`, and the emulated one at `7413dec5`. I have not traced the misses.
+Each cell has the seconds until the last stream was back, and then the slowest start. Each column is one run.
+
+| fault | emulated radios | Linux radios |
+| --- | --- | --- |
+| a scrape, or a slow disk | no stall; 2.2 | no stall; 1.9 |
+| the gateway crashes | 7.7; 8.2 | 7.3; 8.0 |
+| it is off for 5 s | 8.3; 8.3 | 6.1; 6.5 |
+| it is cut off | 7.2; 9.1 | 6.5; 7.9 |
+| it loses its disk | **11.0; 11.6** | 6.6; 7.1 |
+| a hub or a roof is off | 2.6; 3.3 | 4.1; 4.8 |
+| four of its eight neighbours are off | 3.3; 5.0 | 7.8; **15.0** |
+| all relays restart in turn | 9.6; 9.4 | 8.0; **10.8**, and three stops took up to **14.5** |
+| 40% of the relays are off | 4.4; 5.0 | 5.0; 5.9 |
+| its memory before the faults, and at most | 154 and 201 MB | 212 and **266 MB**, with four neighbours off |
+
+The runs had a busy AMD EPYC and a Python 3.11.7 built without profile-guided optimization. The gateway had one core. The Linux run was `python -m benchmarks.evening --linux` on five cores. The emulated one had only three, and was aged quickly, by `--history 22000 --age 60 --streams 3200`.
+Short runs on another host took up to 11.8 s for streams and over 14 s for starts while that host withheld processor time.
+
+The six scripts of the earlier study all exited with 0. After a power cut with a dead replica, the origin's viewer played again after 30.1 s, in one run of its test.
+
+### Old and new, alternated
+
+These runs of `60df8759` and `bcebbf5f` had five cores each, with `--history 22000 --streams 3400 --age 32 --after 14`. They ended after 235 s, so some faults were not reached. A wait of 14 s was still going on.
+The host withheld processor time in the last three rounds, and far more from the new code. So only the first three rounds compare, and the new code has only one of those.
+
+| round | withheld, core-seconds | Linux: crash | cut off | lost disk | MB | emulated: crash | cut off | lost disk |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| old | 1 | 6.6; 8.0 | 9.7; 14 | 6.9; 9.5 | 246 | 4.8; 5.4 | 4.1; 5.8 | 8.6; 9.3 |
+| new | 1 | 6.7; 7.6 | 7.2; 8.7 and 6.9; 8.3 | 7.8; 8.8 | 224 | 5.3; 6.7 | 5.3; 7.7 | 6.8; 7.3 |
+| old | 1 | 8.0; 8.3 | 8.9; 10.8 and 9.1; 12.4 | 9.2; 9.5 | 246 | 5.2; 5.6 | 4.9; 5.9 | 7.4; 7.9 |
+| new | 53 | 11.8; 14 | | 11.4; 14 | 214 | 8.3; 8.1 | 6.3; 8.8 | 9.7; 10.4 |
+| old | 19 | 10.1; 13.2 | | 13.1; 14 | 250 | 5.4; 5.0 | 4.4; 5.0 | 8.2; 9.3 |
+| new | 222 | | | | 216 | 5.6; 7.2 | 10.3; 14 | 11.6; 12.2 |
+
+Memory is clearly lower, by about 30 MB before the faults on Linux, and a cut-off on Linux is about 2 s quicker. No gain is shown for a crash or a lost disk.
+**On emulated radios, starts after a crash or a cut-off were slower in every new round,** by 1 to 2 s in the undisturbed one. The crowd's later rise may be competing with them, which I have not checked.
+
 ## The two suspected regressions
 
 **The return after the senders' pause has a cause that is as old as the pacing of subscriptions.** The library paces them at about 100 a second if a connection has gone quiet soon after 50 subscriptions, since those may have filled a slow link. At 40 starts a second there are always that many, so a pause of the senders' own process passed for a slow link.
