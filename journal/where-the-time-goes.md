@@ -122,7 +122,7 @@ Five eighths of these seeds are of the usual kinds, a quarter are aimed at stewa
 | `d3ad888b` | 2,400 | 6 | 18 |
 | `2645efb2` | 5,024 | 19 | 25 |
 
-The last 19 are not traced. We never ran so many on the old code, so we do not know whether the rate has risen.
+The last 19 [were traced later](nineteen-wrong-runs.md). We never ran so many on the old code, so we do not know whether the rate has risen.
 
 | what chaos found | seeds |
 | --- | --- |
