@@ -89,7 +89,7 @@ older ones use older names, and their figures are of the commits that they name.
 | [a-least-speed](a-least-speed.md) | What can a relay do that is too slow to cut in time? | It measures its speed, and refuses starts. One that slows down afterwards is still late. |
 | [trying-unknown-air](trying-unknown-air.md) | How can a link's capacity be tried with no loss to a base layer? | With padding that is bounded by the queue, and with downloads that rise in confirmed steps. |
 | [a-crowd-resumes-at-its-base-layers](a-crowd-resumes-at-its-base-layers.md) | Where does a busy gateway's recovery spend its time? | Partly on upper layers, which now wait. Three faults still take over 10 s. |
-| [assumptions-against-their-documents](assumptions-against-their-documents.md) | Does the code assume what Linux, SNMP and LibreQoS document? | Not in two places, which are mended. |
+| [assumptions-against-their-documents](assumptions-against-their-documents.md) | Does the code assume what Linux, SNMP and LibreQoS document? | Not in four places, and a run on Debian 12 found a fifth. All are mended. |
 | [an-operators-trial-of-4.0](an-operators-trial-of-4.0.md) | Can a stranger get the targets from the manual alone? | Most of them. A booking harms a neighbour's call. |
 
 ## Toward 2.0

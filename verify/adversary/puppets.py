@@ -112,6 +112,7 @@ class _ObedientChannel(Channel):
     def _elect(self) -> Zone | None:
         if not self._picks:
             return super()._elect()
+        self._forget_failures()
         if self._office and not self._office.route:
             self._host.leave_office(self._office)
             self._office = None
