@@ -168,7 +168,7 @@ Each would have let the audit pass a run that it fails today. All three runs are
 
 # The changes since `a6db5245`
 
-This part is model-reviewed too, by a model that wrote none of the changes, apart from the new tests that it names as its own.
+This part is model-reviewed too, by a model that wrote none of the changes, apart from the new tests that it names as its own. The last commit reviewed is `5847b5f8`.
 
 ## The last changes before `cb7cfd6a`
 
@@ -211,6 +211,7 @@ Those stories showed one older flaw. A held datagram that has overtaken the proo
 | `radio/capacity/test_shown.py` | Two tests of the blind rise went with it. Their successors bound the queue during a flood. |
 | `zones/test_falls.py`, `test_old_news.py` and `test_rivals_with_a_long_way_round.py` | Four expected failures pass with the same seeds and assertions. Two seeds end in time only by a preemption out of rank, which that test never forbade. |
 | `outside/old_packages.py`, with kills | It had recorded an outage while the relay was running. Less time now counts as one. |
+| `verify/adversary/puppets.py` | Its election now calls a step that the product moved out of `_is_trusted`, and `zones/test_races.py` had failed without that. Its relays behave as they did before, and no check changed. |
 | `outside/peak.py` | It is new, and one of its fades was made deeper. |
 | `history/test_commands.py` and `daemon/test_rooms.py` | They follow the wording. |
 
