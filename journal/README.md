@@ -84,6 +84,7 @@ older ones use older names, and their figures are of the commits that they name.
 | [changed-tests-of-4.0](changed-tests-of-4.0.md) | Which fault tests changed, and are they as strict? | See its verdicts. |
 | [trying-the-changes-of-4.0](trying-the-changes-of-4.0.md) | What did real processes show? | Fifteen finds, mostly where two features meet. |
 | [trying-the-last-fixes-of-4.0](trying-the-last-fixes-of-4.0.md) | Did the last fixes break anything on real kernels? | No regression was shown. It lists seven finds, and the runs that prove nothing. |
+| [the-outside-check-of-4.0](the-outside-check-of-4.0.md) | Does the final code keep its promises while real nodes fail under load? | No confirmed change was lost. One cause was wrong, and the 10 s are often missed on slow hops. |
 | [the-last-late-cuts](the-last-late-cuts.md) | Why did a lost report or a dead steward still make an overload late? | Reports of falls were not repeated, and a stand-in waited for rivals. Two narrower cases are still late. |
 | [nineteen-wrong-runs](nineteen-wrong-runs.md) | What were the wrong runs of chaos? | Some were bugs, which are mended, and some were the judge's own demands. Seven of 5,040 are still wrong, or six under the corrected judge. |
 | [a-least-speed](a-least-speed.md) | What can a relay do that is too slow to cut in time? | It measures its speed, and refuses starts. One that slows down afterwards is still late. |

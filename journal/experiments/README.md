@@ -63,6 +63,7 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 | `plan/` | checks of `airfare plan` against the simulator, and other ways to choose its links | [a-forecast-in-seconds](../a-forecast-in-seconds.md) |
 | `cues/` | the scripts that turned saved runs into scenarios | [faults-with-cues](../faults-with-cues.md) |
 | `outside-in-six-parts/` | a pass of the outside runs in six parts | [independent-check](../independent-check.md) |
+| `outside-check/` | the scripts of the outside check of 4.0, which `all.sh` runs side by side | [the-outside-check-of-4.0](../the-outside-check-of-4.0.md) |
 | `prompt-lanes-beside-an-advertisement.patch` | two economies of the transport, taken back for the default core | [changed-tests-of-2.0](../changed-tests-of-2.0.md) |
 | `chaos/` | restarts in full meshes with lopsided links | [the-stewards-rarer-wrong-answers](../the-stewards-rarer-wrong-answers.md) |
 | `three-of-five.patch` | commits on three of five replicas | [a-power-cut-stalled-a-gateway](../bugs/a-power-cut-stalled-a-gateway.md) |
