@@ -3,7 +3,7 @@
 This check is model-checked: a model that wrote none of the product's code listed the promises, ran real processes under load and faults, and judged only what their clients sent and got back.
 It was rehearsed while the code could still change, and then run once on the frozen commit, **`618fdade`**, on 32 cores of an AMD EPYC.
 
-**In 205,518 requests, no confirmed start, cap, revision, stop or booking was lost, no start was squeezed in, and no overload outlasted 2 s.** One preempted stream was told a wrong cause. The promised 10 s for answers and for resuming were missed in most runs on slow hops. In one run on crowded cores, 50 stalls were recorded late, and its record cannot show whose fault that was.
+**In 217,833 requests, no confirmed start, cap, revision, stop or booking was lost, no start was squeezed in, and no overload outlasted 2 s.** One preempted stream was told a wrong cause. The promised 10 s for answers and for resuming were missed in most runs on slow hops. In one run on crowded cores, 50 stalls were recorded late, and its record cannot show whose fault that was. With the same seed on quiet cores, none was late.
 
 ## The promises
 
@@ -12,7 +12,7 @@ It was rehearsed while the code could still change, and then run once on the fro
 | promise | source | checked in | result |
 | --- | --- | --- | --- |
 | An active stream is on a layer of its ladder, and under its confirmed cap. | brief | all | kept |
-| A start is never squeezed in, and one that fits is not refused. | brief | a, f; refusals also in b to d | kept |
+| A start is never squeezed in, and one that fits is not refused. | brief | a, f; refusals also in b to d | kept; one flag was the check's mistake |
 | Preemption follows the ranks, and names the full group. | brief; [promises](../docs/promises.md) | a, f | **one wrong cause** |
 | Every group is at 95% or less within 2 s of a fall. | brief | a, f | kept |
 | Utility is within 5% of the optimum after 30 s. | brief | a, f | kept; at least 99.2% in the first runs of a |
@@ -34,12 +34,13 @@ It was rehearsed while the code could still change, and then run once on the fro
 
 ## The runs
 
-`experiments/outside-check/all.sh` plays all of these in 17 minutes. Its seed was 4001. The second run of 1,000 relays was added by hand, with seed 4002.
+`experiments/outside-check/all.sh` plays all of these in 17 minutes. Its seed was 4001. The second and third runs of 1,000 relays were added by hand, both with seed 4002.
 
 | | run | requests | faults | verdict |
 | --- | --- | --- | --- | --- |
 | a | 1,000 relays, with up to 426 streams | 13,328 | 40 | only late |
 | a | 1,000 relays again, beside other tests | 12,187 | 40 | late, and flagged for 50 stalls |
+| a | that seed again, on quiet cores | 12,315 | 40 | late, and one start was flagged by mistake |
 | a | 600 relays, with up to 281 streams | 8,604 | 40 | only late |
 | b | a gateway with 3,000 streams and 40 arrivals a second, for 11 minutes before its first fault | 98,632 | 8 | kept; the slowest stream was back in 8.8 s, and it took 223 MB |
 | b | a gateway on Linux radios that only observe, with 1,000 streams and 8,000 stops | 9,478 | 6 | kept; 4.0 s |
@@ -61,9 +62,12 @@ It was rehearsed while the code could still change, and then run once on the fro
 | --- | --- |
 | **Wrong.** In `bad-air`, a stream was rightly preempted in a deep fade, but was told the cause `busy` and no group, for 3.4 s. | Listed. By reading, `Reports.cause` says that when the blocking group has none of the path's links. It did not recur in 52 chaos runs, so it has no test. |
 | After ten faults at once among 1,000 relays, 23 streams took over 10 s to resume, and up to 14.8 s. 29 of 1,546 starts were late, and one took 20.7 s. Among 600 relays it was one stream and three starts. | Listed. Most were at or beside a home that had lost its disk just after a deep fade. It is not traced. |
-| In the second run of 1,000 relays, 50 of 919 stalls were recorded up to 0.63 s late, streams took up to 22 s to resume, and a start up to 30 s. | Listed. The run shared its cores with the real-time tests. Its recording process was itself held up for at least 1.6 s during each of those 50, so the times prove nothing either way. No quiet cores were left to repeat it. |
+| In the second run of 1,000 relays, 50 of 919 stalls were recorded up to 0.63 s late, streams took up to 22 s to resume, and a start up to 30 s. | Listed. The run shared its cores with the real-time tests. Its recording process was itself held up for at least 1.6 s during each of those 50, so the times prove nothing either way. With the same seed on quiet cores, the recorder never ran late, the slowest of 1,005 stalls took 2.2 s, and streams and starts took up to 15 s. |
 | A start with no number can wait about 7 s for its 307, and then 9 s more. So `curl -L` can get nothing for over 10 s, although each of its two requests is answered in time. | Listed. `make upgrade-test` shows it in every run, and so does not exit with 0. |
 | On small, full meshes with slow hops, starts were up to 7 s late, and up to 18 s during a rolling upgrade. | Known already. |
+
+In the third run of 1,000 relays, the check called one start squeezed in. That start was sent 2.1 s before a deep fade, when its groups' base load was at most 72%, and its `ok` came 0.6 s into the fade and said `preempted`. It ran 2.6 s later, with no overload.
+`air.squeezed` took that first active grant for the admission, and counted the seats of the preempted streams against it. That check has not been corrected.
 
 Three followers among the 600 relays were flagged for giving up. The one that was traced had a preempted stream on a broken route, which the check does not recognise, since such a grant has no path.
 
