@@ -72,3 +72,15 @@ Never skipping that plan was as good or better on every mean that we took. But i
 More copies of a start's messages did not help the burst: its mean was 8.8 to 9.05 s. Hurrying letters between relays that only hear each other made a start in a crowd take up to 6.2 s, against 4.9 s.
 
 In `zones/test_falls.py`, the raise that crosses a fall is no longer an expected failure. The dying steward's passed by its draw, so it now plays twelve draws of the same mesh, of which half fail. The model of the books has a stand-in for the new flag.
+
+## A real-time test that depends on the machine's size
+
+`test_a_busy_valley_keeps_every_promise_through_a_fade_and_a_power_cut` failed once at `26d2d039`: a start of the opening queue took 11.3 s. That run had 17 cores, so the test built a valley of 46 relays, where it has 60 on 24 cores or more. A thousand other relays ran beside it.
+The same valleys were then simulated with ten seeds each. The cells have the slowest start, and in brackets how many seeds were late.
+
+| relays | `cb7cfd6a` | `040fb489` |
+| --- | --- | --- |
+| 46 | 8.7 to 12.9 s (4) | 7.6 to 10.2 s (2) |
+| 60 | 6.7 to 8.1 s (0) | 7.3 to 7.9 s (0) |
+
+So it is this page's slow queue, and no regression. The test is unchanged, and can fail on a machine of that size.
