@@ -2,9 +2,66 @@
 
 ## Toward 4.0
 
-### The latest figures
+### The design's targets
 
-Each row links to the entry that has its method and all its runs. A miss is bold.
+Each row links to the entry that has its method and all its runs. A miss is bold. A row that names a commit was not measured again on the final code.
+
+| what | target | measured |
+| --- | --- | --- |
+| relays and streams | 1,000 and 3,000 | carried, [on real processes](#the-final-code-on-real-processes) |
+| a region | 8,000 relays | **not run since 2.0** |
+| `picture`: `evening`, `peak`, `rush` | 0.98, 0.98, 0.975 | **0.960 to 0.972; 0.946 to 0.959; `rush` was not run** ([below](#the-final-code-on-real-processes)) |
+| a start on real hops: the median; the slowest 1% | 0.5 s; 2 s | **0.8 to 0.9 s; 3.3 to 6.3 s,** in `peak` |
+| streams are back after a fault, 99% | 3 s | **7.4 to 8.2 s** after [a power cut among 1,000 relays](where-the-time-goes.md#after-the-changes), and up to **14.8 s** after [ten faults at once](the-outside-check-of-4.0.md) on slow hops |
+| after a gateway's own crash, [with 3,000 streams](a-crowd-resumes-at-its-base-layers.md) | 5 s | **7.3 s** on Linux radios, and **7.7 s** on emulated ones |
+| a gateway on a sixth of a core | 3,000 streams, at 50 a second | **25 to 30 a second,** at `017e4e53`. No work was aimed at it |
+| a relay on a roof | fits a router of 128 MB | 50 MB when idle. **No 32-bit package was built or tried** |
+| one gateway before plain routers | 3,000 households, 300 sectors and 10 Gbps, both ways | [3,000 and 300, both ways](../docs/tree.md#measured), at 200 Mbps. **10 Gbps was not measured,** and the tree is not spread over a card's queues. Its loop takes **44%** of a core, against 20 |
+| households' video in a fade, against a tuned shaper | 1.7 times | medians of 1.85 to 2.15 [on nine seeds](households-pay-prices.md#the-benchmark), where **five runs of 18 miss**, and 1.97 [in an operator's trial](an-operators-trial-of-4.0.md) |
+| their bytes, in the worst sector | 90% | 93 and **88%** on those seeds, **77 and 75%** [on twelve others](households-pay-prices.md#trying-to-close-the-misses), and 97% in that trial |
+| a call within its fair share: its loss | under 1% | 0.2% at most. **14 to 34%** beside a booked meeting, and **7 to 33%** in some runs beside uploads with no ICMP timestamps |
+| its added delay | under 50 ms | medians of 32 to **56 ms**, and up to **146** in single runs |
+| stock players on shared air: VMAF over [the best shaper](../docs/packets.md#results) | 4 points | **0.0 to 3.3,** before the trials of unknown air |
+| their bytes | 90% | **40 to 75%** of its downloads |
+
+### Wrong answers, and the size of the code
+
+| what | target | measured |
+| --- | --- | --- |
+| the [known issues](../docs/known-issues.md) that are marked Wrong | 0 | **10.** Of the earlier 12, [three are gone, and nine are now in six lines](which-wrong-answers-no-design-avoids.md#the-12-lines). Four are new |
+| [wrong runs of 5,040 fresh seeds of chaos](nineteen-wrong-runs.md#the-final-sweep) | 0, with no new excuse | **7,** or **6** under a judge with five new excuses. 24 were late |
+| `make verify` | passes | all 77 cases |
+| [the outside check](the-outside-check-of-4.0.md) | no promise broken | no confirmed change lost in 217,833 requests. **One wrong cause, and late answers and returns** |
+| [a busy gateway's faults](../docs/hardware.md#after-a-fault): the slowest return; the slowest answer; its memory | 10 s; 10 s; 250 MB | **11.0 s; 15.0 s; 266 MB** |
+| lines of source; of `protocol` | 65,000; 19,000 | **81,500; 23,100** |
+| the manual's pages; its words | 16; 26,000 | **19; 43,500** |
+
+### The final code on real processes
+
+`airfare emulate` played three fresh seeds of each job, alternately at `017e4e53` and at `98fe6bcb`, whose logic is that of the final code. All relays shared one machine of 32 AMD EPYC cores. `017e4e53` runs easier rules, with no wait for fences. A checker that was written apart from the code judged each run.
+
+| seeds 84201, 84202, 84203 | target | `017e4e53` | the final code |
+| --- | --- | --- | --- |
+| `evening`, 600 relays: picture | 0.98 | 0.981, 0.982, 0.983 | **0.972, 0.971, 0.960** |
+| median start, s | 2 | **2.33, 2.28, 2.21** | **3.29, 3.28, 3.18** |
+| slowest 1% of starts, s | 3.6 | **4.00, 3.89, 3.70** | **5.02, 4.73, 4.90** |
+| switches that viewers see, for each stream-minute | 2 | **2.07,** 1.83, 1.95 | **2.63, 2.38, 3.01** |
+| time overfull | 0.005 | 0.0023, 0.0019, 0.0014 | 0.0012, 0.0011, 0.0004 |
+| the busiest relay's control traffic, kbps | 60 | **110, 83, 125** | **129, 113, 217** |
+| promises broken | none | none | none |
+| `peak`, 1,000 relays and 3,000 streams: picture | 0.98 | **0.949, 0.959, 0.975** | **0.954, 0.946, 0.959** |
+| median start, s | 0.5 | **1.44, 0.71, 0.72** | **0.90, 0.82, 0.81** |
+| slowest 1% of starts, s | 2 | **5.32, 2.83, 2.78** | **6.33, 3.85, 3.33** |
+| the busiest relay, % of a core | 17 | **26, 29, 28** | **27, 25, 35** |
+| promises broken | none | **548 stalls,** none, none | **1 stall,** none, none |
+
+**The final code gives a worse picture than `017e4e53`, and slower starts, in five of the six pairs.** In the sixth, the host withheld 644 s of processor time from the old code's run, so that pair and its 548 stalls show no gain. The new code took about 10% more processor time. The driver sent some requests late in two runs of `peak` for each commit. The one stall is not traced.
+
+The evening is also worse than [at `c3878c97`](#on-600-real-processes), which already had a rooftop's rules: that had 0.974 to 0.976, and 1.8 to 2.0 switches, on other seeds. We suspect [the deadlines for cuts](deadlines-for-cuts.md), which pin streams to their base layers, but did not measure that.
+
+### Earlier figures
+
+These are from before the last fixes.
 
 | what was measured | aim | result |
 | --- | --- | --- |
