@@ -21,6 +21,8 @@ from collections.abc import Generator, Iterator
 from contextlib import contextmanager
 from typing import TypeAlias
 
+from airfare.tasks import start_task
+
 YOUNG_OBJECTS = 5000  # most objects of a request are gone before so many more have been made
 NEVER = 10**9
 GROWTH = 1.15  # of the heap, from its smallest size since the last collection
@@ -51,7 +53,7 @@ def collecting_by_growth() -> Iterator[None]:
 
     gc.set_threshold(YOUNG_OBJECTS, NEVER, NEVER)
     gc.callbacks.append(on_collection)
-    collecting = loop.create_task(_collect_when_grown(has_allocated, sys.getallocatedblocks()))
+    collecting = start_task(_collect_when_grown(has_allocated, sys.getallocatedblocks()))
     try:
         yield
     finally:
