@@ -8,12 +8,14 @@ from pathlib import Path
 
 import pytest
 
+from airfare.daemon import devices
 from airfare.daemon.mirror import Mirror
 from airfare.daemon.store import FILES, WRITES, Store, StoreError
 
 
 @pytest.fixture
-def folders(tmp_path):
+def folders(tmp_path, monkeypatch):
+    monkeypatch.setattr(devices, "IN_MEMORY", ())  # Memory is the only second file system that any user can have.
     with tempfile.TemporaryDirectory(dir="/dev/shm") as other_disk:
         yield tmp_path / "data", Path(other_disk) / "data"
 
@@ -130,4 +132,4 @@ def test_a_write_that_one_disk_lacks_is_not_confirmed_and_reaches_it_later(folde
 
 def test_a_second_folder_whose_disk_is_not_mounted_is_refused(tmp_path):
     with pytest.raises(StoreError, match="same disk"):
-        Mirror(tmp_path / "data", tmp_path / "stick" / "airfare")
+        run(Mirror(tmp_path / "data", tmp_path / "stick" / "airfare"))

@@ -177,3 +177,13 @@ def test_the_log_that_a_killed_relay_left_is_synced_before_anything_in_it_is_bel
     with closing(Store(tmp_path / "killed")) as store:
         assert store.load() == {"key": b"value"}
         assert (store.folder / FILES[1]).stat().st_ino in inodes
+
+
+def test_a_restored_database_is_synced_before_anything_is_confirmed_on_it(tmp_path, monkeypatch):
+    with closing(Store(tmp_path / "old")) as store:
+        store.load()
+    restored, inodes = shutil.copytree(store.folder, tmp_path / "restored"), set()
+    monkeypatch.setattr(os, "fsync", lambda descriptor: inodes.add(os.fstat(descriptor).st_ino))
+    with closing(Store(restored)) as store:
+        store.load()
+        assert {each.stat().st_ino for each in (restored / FILES[0], restored, tmp_path)} <= inodes

@@ -54,7 +54,7 @@ def test_setup_accepts_one_disk_only_if_told_to_and_takes_no_second_folder_on_th
     path = tmp_path / "etc/relay.toml"
     assert not load_config(path).one_disk
     path.unlink()
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as stick:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as stick, mock.patch("airfare.daemon.devices.IN_MEMORY", ()):
         assert setup(*ANSWERS, "--new", "--one-disk", "--second-data-dir", f"{stick}/airfare").exit_code == 0
         assert (load_config(path).one_disk, load_config(path).second_data_dir.is_dir()) == (True, True)
 

@@ -17,7 +17,7 @@ from airfare.daemon.config import (
     read_keys,
     read_tokens,
 )
-from airfare.daemon.mirror import shared_disk
+from airfare.daemon.devices import shared_disk
 from airfare.errors import UserError
 
 SERVICE_KEY = SERVICE_CONFIG.with_name("mesh.key")

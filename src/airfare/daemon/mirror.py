@@ -1,7 +1,10 @@
 """A store with a second copy on another disk, for a gateway that has no neighbour to keep one.
 
 A write succeeds only once both copies have it, so either has every confirmed change. Each write is counted. A start
-takes the copy with the higher count, and its first write brings the other up to date.
+judges each copy by itself, takes the readable one with the higher count, and repairs the other as it opens it.
+
+A copy is *absent* while its disk cannot be read, or is not mounted. The relay then runs from the other, but writes to
+neither, because the absent copy may be the later one and must not be overtaken. Each write looks for it again.
 """
 
 import asyncio
@@ -9,57 +12,63 @@ import logging
 from collections.abc import Mapping
 from pathlib import Path
 
-from airfare.daemon.store import WRITES, Rows, Store, StoreError
+from airfare.daemon.devices import shared_disk
+from airfare.daemon.store import WRITES, DiskError, Rows, Store, StoreError
+
+FORMER = "store/former"  # the id and the count that a restored store had, by which it knows a copy that still has them
 
 log = logging.getLogger(__name__)
 
 
 class Mirror:
     def __init__(self, folder: Path, second_folder: Path) -> None:
-        """Raises StoreError if both are on one file system, as they are while the second disk is not mounted."""
-        if trouble := shared_disk(folder, second_folder):
-            raise StoreError(trouble)
-        self.folder = folder
+        self.folder, self._folders = folder, (folder, second_folder)
         self.disk_id = 0
-        self._copies = Store(folder, is_mirrored=True), Store(second_folder, is_mirrored=True)
+        self._copies = [Store(each, is_mirrored=True) for each in self._folders]
+        self._absent: int | None = None
+        self._later = 0
+        self._rows: Rows = {}  # of the later copy, until the store is opened
         self._count = 0
-        self._missing: list[dict[str, bytes | None]] = [{}, {}]  # the changes that each copy lacks
+        self._unconfirmed: dict[str, bytes | None] = {}  # the changes that only one copy may have
+        self._complaint = ""
         self._turn = asyncio.Lock()
 
     @property
     def writable(self) -> bool:
-        return all(each.writable for each in self._copies)
+        return self._absent is None and all(each.writable for each in self._copies)
 
     @property
     def has_no_room(self) -> bool:
         return any(each.has_no_room for each in self._copies)
 
     def read(self) -> Rows:
-        """Returns the later copy. Raises ValueError if one is damaged and the other is empty or damaged too."""
-        found = [_rows_or_damage(each) for each in self._copies]
-        contents = [{} if isinstance(each, ValueError) else each for each in found]
-        for store, damage in zip(self._copies, found, strict=True):
-            if isinstance(damage, ValueError):
-                if not any(contents):
-                    raise damage
-                log.error("the store in %s is damaged (%s): set aside, to be copied anew", store.folder, damage)
-                store.set_aside()
-                store.read()
-        later = self._later(contents)
-        rows, self.disk_id = dict(contents[later]), self._copies[later].disk_id
-        self._missing = [_changes(each, rows) for each in contents]
-        self._count = int(rows.pop(WRITES, 0))
-        for store in self._copies:
-            store.disk_id = self.disk_id
-        return rows
+        """Returns the later copy. If neither has anything, it raises what either would raise alone."""
+        found = [_rows_or_error(each) for each in self._copies]
+        contents = [each if isinstance(each, dict) else {} for each in found]
+        unreadable = next((each for each in found if isinstance(each, DiskError)), None)
+        damage = next((each for each in found if isinstance(each, ValueError)), None)
+        shared = shared_disk(*self._folders)
+        if not any(contents) and (error := unreadable or damage or (StoreError(shared) if shared else None)):
+            raise error
+        self._later = _later_of(self._copies, contents)
+        later, other, self._rows = self._copies[self._later], 1 - self._later, contents[self._later]
+        self.disk_id, self._count = later.disk_id, _count_in(self._rows)
+        if later.saved_id not in (None, self.disk_id):
+            self._rows[FORMER] = b"%d %d" % (later.saved_id or 0, self._count)
+        if damage:
+            _condemn(self._copies[other], damage)
+        if trouble := unreadable or shared:
+            self._note_absent(other, trouble)
+        return {key: value for key, value in self._rows.items() if key not in (WRITES, FORMER)}
 
     def open(self) -> None:
-        for store in self._copies:
-            store.open()
+        self._open_both(self._later, self._rows)
+        self._rows = {}
 
     def set_aside(self) -> None:
-        for store in self._copies:
-            store.set_aside()
+        for index, store in enumerate(self._copies):
+            if index != self._absent:
+                store.set_aside()
 
     def write(self, changes: Mapping[str, bytes | None]) -> "asyncio.Future[bool]":
         return asyncio.ensure_future(self._write_both(changes))
@@ -68,49 +77,107 @@ class Mirror:
         for store in self._copies:
             store.close()
 
-    def _later(self, contents: list[Rows]) -> int:
-        """Raises StoreError unless both are copies of one store, since only then do their counts compare."""
-        first, second = self._copies
-        if all(contents) and first.saved_id != second.saved_id:
-            raise StoreError(
-                f"{first.folder} and {second.folder} hold different stores. Empty the one that was not in use last"
-            )
-        ranks = [
-            (int(rows.get(WRITES, 0)), bool(rows), store.disk_id == store.saved_id)
-            for store, rows in zip(self._copies, contents, strict=True)
-        ]
-        return ranks.index(max(ranks))
+    def _open_both(self, later: int, rows: Rows) -> None:
+        """The later copy is opened last, so that it is never set aside before the other has its rows."""
+        closed = [index for index in (1 - later, later) if not self._copies[index].writable]
+        for index in closed:
+            self._copies[index].expect(self.disk_id, rows)
+        for index in closed:
+            if self._absent is None:
+                self._open(index, rows)
+
+    def _open(self, index: int, rows: Rows) -> None:
+        store = self._copies[index]
+        try:
+            try:
+                store.open()
+            except ValueError as damage:  # SQLite notices some only when it is to write.
+                _condemn(store, damage)
+                store.expect(self.disk_id, rows)
+                store.open()
+        except (ValueError, DiskError) as error:
+            self._note_absent(index, error)
 
     async def _write_both(self, changes: Mapping[str, bytes | None]) -> bool:
         async with self._turn:
+            if self._absent is not None and not await self._take_back(self._absent):
+                return False
             self._count += 1
-            batches = [{**missing, **changes, WRITES: b"%d" % self._count} for missing in self._missing]
-            results = await asyncio.gather(*map(Store.write, self._copies, batches))
-            self._missing = [{} if ok else batch for ok, batch in zip(results, batches, strict=True)]
-        return all(results)
+            batch = self._unconfirmed = {**self._unconfirmed, **changes, WRITES: b"%d" % self._count}
+            results = await asyncio.gather(*(each.write(batch) for each in self._copies), return_exceptions=True)
+            for index, result in enumerate(results):
+                if isinstance(result, DiskError):
+                    self._note_absent(index, result)
+                    await asyncio.to_thread(self._copies[index].disconnect)  # so that its disk can be unmounted
+                elif isinstance(result, BaseException):
+                    raise result
+            if is_confirmed := results == [True, True]:
+                self._unconfirmed = {}
+            return is_confirmed
+
+    async def _take_back(self, index: int) -> bool:
+        """Repairs the absent copy, if it can be read again. Raises StoreError if it turns out to be the later one."""
+        store, present = Store(self._folders[index], is_mirrored=True), self._copies[1 - index]
+        found = await asyncio.to_thread(lambda: shared_disk(*self._folders) or _rows_or_error(store))
+        if isinstance(found, str | DiskError):
+            self._note_absent(index, found)
+            return False
+        rows = await present.contents()
+        if isinstance(found, ValueError):
+            _condemn(store, found)
+        elif _later_of([present, store], [{**rows, WRITES: b"%d" % self._count}, found]) == 1:
+            raise StoreError(f"{store.folder} is back, with changes that {present.folder} lacks: a restart reads them")
+        self._copies[index].close()
+        self._copies[index], self._absent = store, None
+        await asyncio.to_thread(self._open_both, 1 - index, rows)
+        if self._absent is None:
+            log.info("the store in %s is back", store.folder)
+            self._complaint = ""
+        return self._absent is None
+
+    def _note_absent(self, index: int, trouble: object) -> None:
+        if self._absent == 1 - index:
+            raise StoreError(str(trouble))
+        self._absent = index
+        if str(trouble) != self._complaint:
+            self._complaint = str(trouble)
+            log.error("running from %s alone, and taking no change: %s", self._folders[1 - index], trouble)
 
 
-def shared_disk(folder: Path, second_folder: Path) -> str | None:
-    """Returns a message for the operator if the two folders are on one file system."""
-    if _device_of(folder.absolute()) == _device_of(second_folder.absolute()):
-        return f"second_data_dir {second_folder} is on the same disk as {folder}. Is its own disk mounted?"
-    return None
-
-
-def _device_of(folder: Path) -> int:
-    """Returns the file system that a folder is on, or would be made on."""
-    try:
-        return folder.stat().st_dev
-    except OSError:  # The store itself reports any other trouble than a missing folder.
-        return _device_of(folder.parent)
-
-
-def _rows_or_damage(store: Store) -> Rows | ValueError:
+def _rows_or_error(store: Store) -> Rows | ValueError | DiskError:
     try:
         return store.read()
-    except ValueError as damage:
-        return damage
+    except (ValueError, DiskError) as error:
+        return error
 
 
-def _changes(old: Rows, new: Rows) -> dict[str, bytes | None]:
-    return {key: new.get(key) for key in old.keys() | new.keys() if old.get(key) != new.get(key)}
+def _condemn(store: Store, damage: ValueError) -> None:
+    log.error("the store in %s is damaged (%s): set aside, to be copied anew", store.folder, damage)
+    store.set_aside()
+    store.read()
+
+
+def _later_of(copies: list[Store], contents: list[Rows]) -> int:
+    """Raises StoreError unless both are copies of one store, since only then do their counts compare."""
+    if all(contents) and not _are_related(copies, contents):
+        first, second = (each.folder for each in copies)
+        raise StoreError(f"{first} and {second} hold different stores. Empty the one that was not in use last")
+    ranks = [
+        (_count_in(rows), bool(rows), store.disk_id == store.saved_id)
+        for store, rows in zip(copies, contents, strict=True)
+    ]
+    return ranks.index(max(ranks))
+
+
+def _are_related(copies: list[Store], contents: list[Rows]) -> bool:
+    """Whether they have one id, or one of them has taken a new id and the other has not been written since."""
+    for rows, other, others_rows in zip(contents, copies[::-1], contents[::-1], strict=True):
+        if FORMER in rows:
+            former_id, former_count = map(int, rows[FORMER].split())
+            if other.saved_id == former_id and _count_in(others_rows) <= former_count:
+                return True
+    return copies[0].saved_id == copies[1].saved_id
+
+
+def _count_in(rows: Rows) -> int:
+    return int(rows.get(WRITES, 0))

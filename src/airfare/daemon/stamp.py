@@ -11,11 +11,12 @@ of the whole device has the same files, and is not noticed.
 """
 
 import ctypes
-import os
 import secrets
 import struct
 from pathlib import Path
 from typing import NamedTuple
+
+from airfare.daemon.files import sync
 
 PREFIX = "stamp-"
 AT_FDCWD, STATX_BTIME = -100, 0x800
@@ -55,8 +56,8 @@ class Stamp:
             for path in self._stamps():
                 path.unlink()
             (self._folder / (name := _new_name())).touch(exist_ok=False)
-            _sync(self._folder / name)
-            _sync(self._folder)
+            sync(self._folder / name)
+            sync(self._folder)
             self._name = name
         return " ".join(Record(self._name, *self._birth_times(self._name), self._next_name)).encode()
 
@@ -64,7 +65,7 @@ class Stamp:
         """Outdates every backup from before the last write. That write may be confirmed only afterwards."""
         (self._folder / self._name).rename(self._folder / self._next_name)
         self._name, self._next_name = self._next_name, _new_name()
-        _sync(self._folder)
+        sync(self._folder)
 
     def _stamps(self) -> list[Path]:
         return list(self._folder.glob(f"{PREFIX}*"))
@@ -75,14 +76,6 @@ class Stamp:
 
 def _new_name() -> str:
     return PREFIX + secrets.token_hex(8)
-
-
-def _sync(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def _born_at_ns(path: Path) -> int:

@@ -3,13 +3,13 @@
 import asyncio
 import shutil
 import signal
-import tempfile
 
 import pytest
 
 from airfare.client import Sender
 from airfare.model.stream import DeadEnd, Result, State, Why
 from airfare.model.words import cause_words
+from tests.daemon.disks import mounted_disk
 from tests.gate.test_fail_open import share_a_channel
 from tests.radio.linux.plain.chains import (
     chain,
@@ -114,7 +114,7 @@ def test_a_lone_gateway_confirms_nothing_on_one_disk_and_with_a_second_outlasts_
         await start(client, stream("news", address))
         assert (await client.cap("news", 2000)).result is Result.OK
 
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as second_disk:
+    with mounted_disk() as second_disk:
         gateway.config.write_text(settings.replace("one_disk = true", f'second_data_dir = "{second_disk}"'))
         gateway.relay.kill(), gateway.relay.wait()
         start_relays(roofs, "A")
