@@ -13,7 +13,7 @@ from verify.ledger.forks import Forking
 from verify.ledger.hubs import Hub
 from verify.ledger.laggings import Lagging
 from verify.ledger.outvotings import Outvoting, Overriding
-from verify.ledger.outwaitings import Forgetting, Outwaiting
+from verify.ledger.outwaitings import Forgetting, Outwaiting, Reusing
 from verify.ledger.overtakings import Overtaking
 from verify.ledger.revisings import Conflicting, Revising
 from verify.ledger.small_cases import SmallCase
@@ -45,7 +45,9 @@ class Stories:
 def cases(quick: bool) -> Iterator[Model[Any]]:
     if quick:
         yield from (Stories(range(first, first + 150)) for first in (0, 150))
-        yield from (Stories(range(50), kind) for kind in (Overtaking, Outvoting, Overriding, Outwaiting, Forking))
+        yield from (
+            Stories(range(50), kind) for kind in (Overtaking, Outvoting, Overriding, Outwaiting, Forking, Reusing)
+        )
         yield from (Stories(range(20), Hub), Stories(range(20), Forgetting), Stories(range(50, 100), Stranding))
         yield from (Stories(range(150), kind) for kind in (Revising, Conflicting, Lagging))
         return
@@ -60,7 +62,7 @@ def cases(quick: bool) -> Iterator[Model[Any]]:
     yield SmallCase(1, bad=2, requests="cap stop")
     yield SmallCase(1, bad=1, requests="start again stop", has_a_stream=False)
     yield from (Stories(range(2000), kind) for kind in (Stranding, Overtaking, Outvoting, Overriding, Outwaiting, Hub))
-    yield from (Stories(range(2000), kind) for kind in (Forgetting, Forking, Conflicting))
+    yield from (Stories(range(2000), kind) for kind in (Forgetting, Forking, Conflicting, Reusing))
     yield from (Stories(range(first, first + 2000), Revising) for first in range(0, 8000, 2000))
     yield from (Stories(range(first, first + 2000), Lagging) for first in range(0, 4000, 2000))
     yield from (Stories(range(first, first + 2000)) for first in range(0, 40_000, 2000))

@@ -20,6 +20,7 @@ class Request(NamedTuple):
     receipt: Receipt | None = None
     forgets_number: bool = False  # like curl, for which the home draws a number at each attempt
     asker: int | None = None
+    asked_at: float = 0.0
 
     @property
     def stops_any(self) -> bool:
@@ -48,8 +49,8 @@ class Told(NamedTuple):
     was_abandoned: bool = False  # and had not ended in any other way
 
 
-def stream_of(name: str, value: int) -> Stream:
-    return Stream(name, "d", ((1, 1.0),), 0.0, weight=value)
+def stream_of(name: str, value: int, asked_at: float = 0.0) -> Stream:
+    return Stream(name, "d", ((1, 1.0),), asked_at, weight=value)
 
 
 def _lineups(disk: Disk) -> list[Lineup]:
@@ -119,7 +120,11 @@ class Judge(Machines):
     def attempt(self, box: str, request: Request, fits: bool = True, is_awaited: bool = True) -> Reply:
         """Returns the answer to one attempt. A late one is judged too, as anyone could have got its answer."""
         home = self.homes[box]
+        hidden = [each.id for each in home.rows_named(request.name) if each.is_dormant]
         verdict, row, number = self._put(box, request, fits)
+        is_revived = any(id in home.facts.rows and home.facts.rows[id].is_live for id in hidden)
+        is_its_sender = request.kind == "follow" or request.receipt is not None
+        self.expect(is_its_sender or not is_revived, True, "an abandoned stream comes back without being judged")
         for each in home.rows_named(request.name):
             self.begun.add((request.name, each.id))
             if request.name in self.asked_to_stop:
@@ -179,7 +184,7 @@ class Judge(Machines):
         home, name = self.homes[box], request.name
         match request.kind:
             case "start":
-                stream = stream_of(name, request.value)
+                stream = stream_of(name, request.value, request.asked_at)
                 start = Start(stream, asker=request.asker, number=request.number, new_name=request.is_new_name)
                 answer = home.start(start, fits)
                 number = home.save_elsewhere(start) if answer.verdict is Verdict.SAVING else None

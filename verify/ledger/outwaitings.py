@@ -3,6 +3,7 @@
 from airfare.model.stream import Start
 from airfare.protocol.ledger.book import Verdict
 from airfare.protocol.ledger.constants import REMEMBER_S
+from airfare.protocol.ledger.facts import STRANGER
 from verify.ledger.judge import Request, stream_of
 from verify.ledger.stories import Story
 
@@ -63,6 +64,44 @@ class Outwaiting(Story):
             world.repair()
         retry = Start(stream_of(start.name, start.value), waited_s=2 * REMEMBER_S)
         world.expect(world.homes["h"].why_too_late(retry) is not None, True, "a late retry undoes a stop")
+
+
+class Reusing(Story):
+    """A name is asked for again, with the same terms, after its stream has ended where the home cannot see that."""
+
+    def play(self) -> None:
+        super().play()
+        self.world.repair()
+        first, reply = self.world.ask("h", self.world.request("start", "reused"))
+        assert reply.verdict is Verdict.OK
+        again = Request("start", first.name, first.value, asked_at=1.0)
+        self.rng.choice([self._after_an_abandonment, self._after_a_lost_stop])(again)
+
+    def _after_an_abandonment(self, again: Request) -> None:
+        world = self.world
+        world.homes["h"].enrol("away")
+        world.work("h")
+        world.boot("h")
+        world.work("h")
+        world.abandon("h", again.name)
+        world.work("h")
+        world.ask("h", world.request("cap", again.name))
+        world.ask("h", again, fits=False)
+
+    def _after_a_lost_stop(self, again: Request) -> None:
+        """The operator trusts an empty disk, whose uptime says nothing of the age of the stop."""
+        world = self.world
+        assert world.ask("h", Request("stop", again.name))[1].verdict is Verdict.OK
+        world.spoil("h")
+        world.boot("h")
+        home, world.has_forked = world.homes["h"], True
+        home.give_up_on(STRANGER)
+        home.found(world.draw(), ())
+        world.links["h"] = frozenset()
+        world.work("h")
+        assert world.ask("h", again)[1].verdict is Verdict.OK
+        world.repair()
+        world.expect((row := home.owner(again.name)) is not None and row.is_live, True, "an old stop ends a new stream")
 
 
 class Forgetting(Story):

@@ -24,11 +24,29 @@ class RevisedWorld(World):
         return super().request(kind, name)
 
     def _put(self, box: str, request: Request, fits: bool) -> Answer:
+        if request.kind == "cap":
+            return self._put_a_cap(box, request)
         if request.kind != "revise":
             return super()._put(box, request, fits)
         base_kbps = (1, 2, request.value)[request.value % 3]
         revise = Revise(request.name, ((base_kbps, 1.0),), request.value, request.number)
         return self.homes[box].revise(revise, request.receipt, fits)
+
+    def _put_a_cap(self, box: str, request: Request) -> Answer:
+        """A stream runs on its committed ladder until a revision is committed, so a new cap must leave it a layer."""
+        home = self.homes[box]
+        answer = super()._put(box, request, fits=True)
+        for row in home.rows_named(request.name):
+            saved = home.as_committed(row)
+            if (
+                answer.verdict is Verdict.SAVING
+                and saved
+                and saved.is_live
+                and row.cap == (request.number, request.value)
+            ):
+                is_below = saved.cap != row.cap and request.value < saved.in_force.revised_stream.ladder[0][0]
+                self.expect(not is_below, self.is_exact, "a cap is written below the base layer that is being sent")
+        return answer
 
     def _judge(self, box: str, request: Request, reply: Reply, is_awaited: bool) -> None:
         is_turned_down = reply.verdict in (Verdict.REFUSED, Verdict.INVALID)

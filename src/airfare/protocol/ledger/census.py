@@ -110,5 +110,5 @@ def name_hash(name: str) -> int:
 
 
 def unnamed(hashed: int) -> str:
-    """Returns what stands on the roster for a neighbour of which only that number is known. No relay has this name."""
+    """Returns what stands on the roster for a neighbour of which only that number is known."""
     return f"unnamed {hashed}"
