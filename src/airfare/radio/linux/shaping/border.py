@@ -23,7 +23,7 @@ from airfare.radio.linux.kernel import primary_name
 from airfare.radio.linux.macs import Carriers, noting_rules
 from airfare.radio.linux.shaping.flows import PacketFlow, layered_flow, matched_flow
 from airfare.radio.linux.shaping.pace import HEADERS as OVERHEAD
-from airfare.radio.linux.shaping.rules import HEADERS, HOOK_PRIORITY, either_header
+from airfare.radio.linux.shaping.rules import HEADERS, HOOK_PRIORITY, UNLESS_OPEN, either_header
 
 RATE_STEP = 1.1  # limits are rounded up to these steps, so that few changes of layer rewrite the table
 MAX_KBPS = 10_000_000  # reservations follow what other relays say, so they are kept to what `nft` accepts
@@ -77,6 +77,7 @@ def _checking(inlets: Sequence[Inlet], crossings: Sequence[Crossing]) -> Ruleset
     passing = [
         f"iifname != {MESH} accept",
         f"oifname != {MESH} accept",
+        UNLESS_OPEN,
         *_arrivals(ruleset, TRUSTED, [each for each in inlets if each.is_trusted], "accept"),
         "jump allowed",
         *either_header("IP dscp != 0 IP dscp set 0"),

@@ -9,7 +9,7 @@ from functools import lru_cache
 
 from airfare.model.marks import DEMOTED_MARKS
 from airfare.radio.linux.datapath.ruleset import MESH, Chain, NamedSet, Ruleset
-from airfare.radio.linux.shaping.rules import HOOK_PRIORITY, either_header
+from airfare.radio.linux.shaping.rules import HOOK_PRIORITY, UNLESS_OPEN, either_header
 
 TABLE = "inet airfare_demotion"
 
@@ -27,4 +27,4 @@ def demotion(interfaces: tuple[str, ...], congested: frozenset[str]) -> Ruleset:
 def _remarking(hook: str, exempt: str, marks: Mapping[int, int]) -> Chain:
     """It comes after the classifier, which knows only the layers' own marks."""
     rules = (rule for old, new in marks.items() for rule in either_header(f"IP dscp {old} IP dscp set {new}"))
-    return Chain([f"{exempt} accept", *rules], f"{hook} priority {HOOK_PRIORITY + 1}")
+    return Chain([f"{exempt} accept", UNLESS_OPEN, *rules], f"{hook} priority {HOOK_PRIORITY + 1}")

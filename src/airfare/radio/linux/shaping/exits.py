@@ -38,7 +38,7 @@ class Exits:
             "exits": NamedSet("type classid . ifname;", self._exits),
             "beyond_base": NamedSet("type classid; limit rate over 1 bytes/second burst 1 bytes;", self._beyond_base),
         }
-        # It comes after the lease, which frees films, and it needs the classifier's table.
+        # It needs the classifier's table.
         self.rules = Ruleset({"rerouted": Chain(_RULES, f"postrouting priority {HOOK_PRIORITY + 5}")}, sets)
 
     def note(self, links: Sequence[tuple[str, str]]) -> bool:
