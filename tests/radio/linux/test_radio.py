@@ -10,7 +10,7 @@ from ipaddress import ip_address
 import pytest
 import uvloop
 
-from airfare.model.stream import DeadEnd
+from airfare.model.stream import MAX_CHANNEL, DeadEnd
 from airfare.protocol.ports import Link, LinkUse, RouteQuery, Send
 from airfare.radio import discovery
 from airfare.radio.linux import radio as radio_module
@@ -165,7 +165,7 @@ def test_next_hops_follow_the_kernels_table(namespace, station):
     assert a.call("next_hop", "10.1.0.7") == "r"
 
 
-def test_of_two_links_to_one_neighbour_the_one_in_use_gives_the_capacity(namespace, station):
+def test_of_two_links_to_one_neighbour_the_one_in_use_gives_the_capacity_and_the_channel(namespace, station):
     here, there = namespace(), namespace()
     for net, interface in enumerate(("fast", "slow")):
         here.join(interface, there, interface)
@@ -175,8 +175,9 @@ def test_of_two_links_to_one_neighbour_the_one_in_use_gives_the_capacity(namespa
     a = station("a", here, *interfaces)
     station("b", there, *interfaces)
     assert a.survey.links == {"b": Link(44, 30_000)}
-    assert a.call("next_hop", "fd01::1") == "b"
-    wait(lambda: a.survey.links == {"b": Link(44, 900_000)}, "the fast link")
+    wait(lambda: a.call("next_hop", "fd01::1") == "b", "the stream's link")
+    assert a.survey.links == {"b": Link(a.survey.links["b"].channel, 900_000)}
+    assert a.survey.links["b"].channel > MAX_CHANNEL
     here.run("ip route replace fd01::/64 via fe80::11 dev slow")
     wait(lambda: a.survey.links == {"b": Link(44, 30_000)}, "the slow link")
 

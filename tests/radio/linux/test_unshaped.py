@@ -48,9 +48,17 @@ async def stalls_as_unshaped(sender, relay):
     assert sender.grant.cause.relay == relay
 
 
-async def offload(interface, *, in_hardware):
-    """Sends 1 Mbps as an offload does: past every `inet` chain, and in hardware past every queue as well."""
-    header = struct.pack("!BxH4xBB2x4s4s", 0x45, 1250, 64, socket.IPPROTO_UDP, bytes(4), bytes(4))
+async def offload(interface, to, *, in_hardware):
+    """Sends 1 Mbps as an offload does: past every `inet` chain, and in hardware past every queue as well.
+
+    As with any offload, the flow's first packet takes the ordinary way.
+    """
+    with socket.socket(type=socket.SOCK_DGRAM) as ordinary:
+        ordinary.connect((to, 9))
+        ordinary.send(bytes(100))
+        source, port = ordinary.getsockname()
+    ends = socket.inet_aton(source), socket.inet_aton(to), port, 9
+    header = struct.pack("!BxH4xBB2x4s4sHH", 0x45, 1250, 64, socket.IPPROTO_UDP, *ends)
     with socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM) as raw:
         raw.setsockopt(SOL_PACKET, PACKET_QDISC_BYPASS, in_hardware)
         while True:
@@ -91,8 +99,8 @@ def test_offloading_of_any_kind_shows_in_the_counters(bench, monkeypatch, caplog
         await asyncio.sleep(1.5)
         playing.cancel()
         assert enforcer.unshaped == Unshaped()
-        offloading = asyncio.create_task(offload("mesh0", in_hardware=in_hardware))
-        await until(lambda: enforcer.unshaped.interfaces == {"mesh0"}, "it to notice")
+        offloading = asyncio.create_task(offload("mesh0", V4, in_hardware=in_hardware))
+        await until(lambda: enforcer.unshaped.suspected == {"mesh0"}, "it to notice")
         offloading.cancel()
         assert "turn flow offloading off" in caplog.text and not (enforcer.shapes or enforcer.clears_marks)
 
@@ -248,23 +256,81 @@ def test_a_running_stream_stalls_when_offloading_begins(roofs, kind):
     async def trickle():
         """A tc filter that redirects packets takes them past every `inet` chain, as a fast path does."""
         redirect = "u32 match ip dport 9 0xffff action mirred egress redirect dev to-b"
-        roofs["a"].namespace.run(
-            "tc qdisc add dev lan1 ingress", f"tc filter add dev lan1 ingress protocol ip {redirect}"
-        )
         with udp_socket(host, roofs["b"].v4) as out:
+            out.sendto(bytes(100), (roofs["b"].v4, 9))
+            await asyncio.sleep(0.5)
+            roofs["a"].namespace.run(
+                "tc qdisc add dev lan1 ingress", f"tc filter add dev lan1 ingress protocol ip {redirect}"
+            )
             while True:
                 out.sendto(bytes(400), (roofs["b"].v4, 9))
                 await asyncio.sleep(0.1)
 
     async def story(client):
         async with at_the_top(client, "news", roofs["b"].v4) as sender:
-            sending = trickle() if "trickle" in kind else offload("to-b", in_hardware=kind == "in hardware")
+            sending = (
+                trickle() if "trickle" in kind else offload("to-b", roofs["b"].v4, in_hardware=kind == "in hardware")
+            )
             offloading, began = asyncio.create_task(sending), time.monotonic()
             await stalls_as_unshaped(sender, "a")
             print(f"it stalled after {time.monotonic() - began:.1f} s")
             offloading.cancel()
+            if kind == "in software":
+                await until(lambda: sender.grant.kbps == TOP, "it to resume without a restart", PATIENCE_S)
 
     roofs.play("a", story)
+
+
+@pytest.mark.realtime
+def test_a_stream_whose_own_packets_pass_the_rules_is_not_stalled_when_others_go_round_them(roofs):
+    roofs.wire("a", "b")
+    roofs.route("ab")
+    roofs.start()
+
+    async def story(client):
+        traffic = roofs.traffic(roofs["a"].namespace, roofs["b"].namespace, roofs["b"].v4)
+        async with at_the_top(client, "news", roofs["b"].v4) as sender:
+            playing = asyncio.create_task(traffic.play(LADDER, lambda: 500))
+            offloading = asyncio.create_task(offload("to-b", roofs["b"].v4, in_hardware=True))
+            await until(lambda: "flow offloading" in (roofs["a"].folder / "relay.log").read_text(), "the suspicion")
+            await stays(lambda: not (sender.grant.cause and sender.grant.cause.dead_end), 3)
+            playing.cancel(), offloading.cancel()
+
+    roofs.play("a", story)
+
+
+@pytest.mark.realtime
+@pytest.mark.parametrize("has_own_queue", [False, True])
+def test_a_second_network_on_the_cable_is_not_taken_for_offloading(bench, monkeypatch, has_own_queue):
+    async def story(enforcer):
+        enforcer.resume([session(TOP)])
+        await applied(enforcer)
+        with udp_socket(bench.here, V4) as out:
+            for _ in range(200):
+                out.sendto(bytes(1200), ("192.168.9.20", 9))
+                await asyncio.sleep(0.01)
+                assert enforcer.unshaped == Unshaped()
+
+    bench.here.run(
+        "ip link add link mesh0 name manage up type macvlan",
+        "ip address add 192.168.9.1/24 dev manage",
+        "ip neighbour add 192.168.9.20 lladdr 02:00:00:00:00:09 dev manage",
+    )
+    if has_own_queue:
+        bench.here.run(OWN_QUEUE.format("mesh0", "1:"))
+    monkeypatch.setattr(enforcer_module, "CHECK_S", 0.3)
+    bench.run(story)
+
+
+@pytest.mark.parametrize("readings_with_no_queue", range(4))
+@pytest.mark.parametrize("rounds", [1, 2, 5])
+def test_a_queue_that_is_deleted_and_added_again_is_not_taken_for_offloading(rounds, readings_with_no_queue):
+    bypass, megabyte = Bypass(), 10**6
+    queued = [1, 2, 3, *[0] * readings_with_no_queue] * rounds + [1, 2]
+    for second, megabytes in enumerate(queued):
+        sent = (100 + second) * megabyte if megabytes else 0
+        bypass.note(Reading(second, 0, megabytes * megabyte, sent), rules_held_since=0)
+    assert bypass.until < 0
 
 
 @pytest.mark.realtime

@@ -10,7 +10,7 @@ from ipaddress import ip_address
 
 from airfare.radio.linux.datapath.channel import Channel
 from airfare.radio.linux.datapath.nftables import offloaded_devices
-from airfare.radio.linux.datapath.queue import Queue
+from airfare.radio.linux.datapath.queue import COMPLAIN_S, Queue
 from airfare.radio.linux.datapath.stacking import stacked_on
 from airfare.radio.linux.datapath.table import Table
 from airfare.radio.linux.kernel import Address
@@ -28,6 +28,7 @@ class Obstacles:
         self._queues, self._tables = queues, tables
         self._offloaded: set[str] = set()  # the interfaces that are in a flowtable
         self.clashing: frozenset[Address] = frozenset()
+        self._complain_at = -math.inf
 
     @property
     def unshaped(self) -> Unshaped:
@@ -35,20 +36,20 @@ class Obstacles:
         was_flushed = any(table.missing_since < math.inf or table.mended_at > since for table in self._tables)
         failed = (name for name, queue in self._queues.items() if queue.has_failed or lacks_rules)
         exposed = (name for name, queue in self._queues.items() if was_flushed and not queue.outlasts_a_flush)
-        return Unshaped(self._bypassed.union(failed, exposed), self.clashing)
+        return Unshaped(frozenset(self._offloaded.union(failed, exposed)), self.clashing, self._suspected)
 
     @property
     def lets_marks_through(self) -> bool:
         """Whether packets with no grant may leave with the marks that their senders gave them."""
-        return self._lacks_rules or bool(self._bypassed)
+        return self._lacks_rules or bool(self._offloaded or self._suspected)
 
     @property
     def _lacks_rules(self) -> bool:
         return any(table.failing or time.monotonic() > table.missing_since + MISSING_S for table in self._tables)
 
     @property
-    def _bypassed(self) -> frozenset[str]:
-        return frozenset(name for name, queue in self._queues.items() if queue.is_bypassed or name in self._offloaded)
+    def _suspected(self) -> frozenset[str]:
+        return frozenset(name for name, queue in self._queues.items() if queue.is_bypassed)
 
     async def read_flowtables(self, names: Mapping[str, str], netfilter: Channel, routing: Channel) -> None:
         """Takes nftables' name for each interface."""
@@ -62,7 +63,9 @@ class Obstacles:
     async def read_clashes(self, classifier: Table) -> None:
         with contextlib.suppress(OSError):
             found = [ip_address(each.key) for name in CLASHING.values() for each in await classifier.read(name)]
-            before, self.clashing = self.clashing, frozenset(found)
-            for address in self.clashing - before:
-                advice = "give them no mark, in a chain of the priority `mangle`, and then restart the relay"
-                log.error("no stream can go to %s, since the firewall classes its packets: %s", address, advice)
+            self.clashing, now = frozenset(found), time.monotonic()
+            if found and now >= self._complain_at:
+                self._complain_at, advice = now + COMPLAIN_S, "give them no mark, in a chain of the priority `mangle`"
+                log.error(
+                    "no stream can go to %s, since the firewall classes its packets: %s", min(found, key=str), advice
+                )

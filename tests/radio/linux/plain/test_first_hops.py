@@ -168,3 +168,37 @@ def test_a_router_that_answers_no_ping_is_no_longer_reported_once_its_relay_is_h
     start_relays(roofs, "B")
     wait(lambda: roofs.status("a")["neighbours"].get("b"), "the neighbour")
     assert not roofs.status("a")["radio"].get("silent_routers")
+
+
+def only_one_fits(roofs, first, second):
+    large = ((3000, 80.0),)
+
+    async def story(client):
+        async with Sender(client, "first") as sender:
+            await start(sender, stream("first", roofs[first].v4, large))
+            refusal = await client.start(stream("second", roofs[second].v4, large))
+            assert (refusal.result, refusal.cause.why) == (Result.REFUSED, Why.FULL)
+            assert sender.grant.state is State.ACTIVE
+
+    roofs.play("a", story)
+
+
+@pytest.mark.parametrize("medium", ["channel = 149\nlearn = false", ""], ids=["a radio", "a cable"])
+@pytest.mark.parametrize("ends", ["bc", "cd", "cp"], ids=["neighbour and gap", "two gaps", "gap and tail"])
+def test_all_that_leaves_by_one_interface_shares_it_whatever_the_far_relays_have(roofs, medium, ends):
+    """A, B and the plain router p share 5 Mbps. Behind p are C, on a lower channel, and D, on a cable."""
+    roofs.share("abp", "mesh0", f"mbps = 5\n{medium}")
+    chain(roofs, "pc", "mbps = 20\nchannel = 36\nlearn = false"), chain(roofs, "pd")
+    for here, there, to in "abb", "baa", "paa", "app", "apc", "apd":
+        roofs[here].namespace.run(f"ip route replace {roofs[to].v4} via {roofs[there].v4} dev mesh0 onlink")
+    roofs.route("cp", roofs["a"].v4), roofs.route("dp", roofs["a"].v4)
+    start_relays(roofs, "AB")
+    roofs["c"].start_relay(), roofs["d"].start_relay()
+    only_one_fits(roofs, *ends)
+
+
+def test_a_route_through_a_plain_router_is_not_given_the_capacity_of_an_unused_direct_link(roofs):
+    chain(roofs, "apb", "mbps = 5")
+    roofs.wire("a", "b")
+    start_relays(roofs, "AB")
+    only_one_fits(roofs, "b", "b")

@@ -4,6 +4,7 @@ Its own packets are the best evidence, and a router's word about our questions i
 of the stream's packets takes its rate away. A doubt makes it unconfirmed: it is called stalled, and may go on sending.
 """
 
+import math
 from dataclasses import dataclass, field
 
 from airfare.radio.linux.arrival.counters import NOTHING, Reading
@@ -14,7 +15,7 @@ from airfare.radio.linux.arrival.spots import SMALL_BYTES, Key, Point, Spot
 from airfare.radio.linux.arrival.surplus import Surplus, is_surplus
 
 DENSE = 5  # packets in one reading. One that enters is counted twice, before NAT and after it.
-LATELY_S = 2.0  # within which a stream that flows has been acknowledged
+LATELY_S = 2.0  # within which a stream that flows has sent a packet, and been acknowledged
 IN_FLIGHT_S = 1.0  # after a break, for which acknowledgements may still be counted
 
 
@@ -32,10 +33,11 @@ class Evidence:
     exited: Spot | None = None  # once the next relay has reported a surplus
     surplus: Surplus = field(default_factory=Surplus)
     surplus_readings: int = 0  # in a row, in which more has left than the previous relay has reported
+    bypassed_until: float = -math.inf  # once the next relay has had packets of it that never left here
     replies: Replies = field(default_factory=Replies)
     _progress: Progress = field(default_factory=Progress)
     _feedback: Feedback = field(default_factory=Feedback)
-    _has_left: bool = False
+    _left_at: float = -math.inf
     _was_answered: bool = False
     digest: bytes = field(init=False)
     left: Spot = field(init=False)
@@ -73,7 +75,7 @@ class Evidence:
             self.surplus_readings = (self.surplus_readings + 1) * is_surplus(left.packets, reported)
         entered, reported = reading.packets(self.offered), 0 if reading.is_partial else reported
         if left.packets:
-            self._has_left = True
+            self._left_at = now
             self.loss.note_departure(now)
             self._doubt.note_departure(now)
         elif (entered or reported) and self.key.port and not reading.is_partial:
@@ -100,6 +102,9 @@ class Evidence:
         if entered or reported:
             self._doubt.note_missing(now, entered, reported)
 
+    def passes_the_rules(self, now: float) -> bool:
+        return now - self._left_at < LATELY_S and now >= self.bypassed_until
+
     def is_unconfirmed(self, now: float) -> bool:
         has_ceased = self.is_home and now >= min(self._progress.ceased_at, self._feedback.ceased_at)
         return has_ceased or self.loss.is_unmended(now) or self._doubt.is_unmended(now)
@@ -112,5 +117,7 @@ class Evidence:
 
     def could_show_arrival(self, now: float) -> bool:
         """Whether it has had a way through a tail, and its viewer is not known to be mute."""
-        is_mute = self._has_left and not (self.repeated or self._was_answered or self.replies.is_talking(now))
+        is_mute = self._left_at > -math.inf and not (
+            self.repeated or self._was_answered or self.replies.is_talking(now)
+        )
         return bool(self.returned) and not is_mute

@@ -6,6 +6,8 @@ So a relay that gets far more of a stream's packets from a neighbour than that h
 
 from dataclasses import dataclass
 
+from airfare.radio.linux.arrival.reports import MOST_PACKETS
+
 FACTOR = 4  # Two routers may count an offloaded packet's segments differently.
 LEAST_PACKETS = 40
 MOST_QUEUED = 2000  # packets that may still be on their way, however long ago they left
@@ -28,8 +30,8 @@ class Surplus:
         self._credit = MOST_QUEUED * self._is_counting
 
     def shows_a_bypass(self, received: int) -> bool:
-        """Takes what the next relay has reported."""
-        self._credit -= received
+        """Takes what the next relay has reported. More than two reports at once have piled up while we were paused."""
+        self._credit -= min(received, 2 * MOST_PACKETS)
         if is_bypassed := self._credit <= -LEAST_PACKETS:
             self._credit = 0
         return is_bypassed

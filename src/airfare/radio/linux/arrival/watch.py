@@ -26,6 +26,7 @@ from airfare.radio.linux.arrival.evidence import Evidence
 from airfare.radio.linux.arrival.exits import Exits
 from airfare.radio.linux.arrival.reports import Reports
 from airfare.radio.linux.arrival.spots import Key, Point, Spot
+from airfare.radio.linux.datapath.bypass import HOLD_S
 from airfare.radio.linux.datapath.receivers import MAC_BYTES
 from airfare.radio.linux.forwarding import parse_address
 from airfare.radio.linux.kernel import Address, Kernel, KernelRoute
@@ -49,7 +50,7 @@ class Watch:
         self.report: Callable[[RoutedHop, Mapping[bytes, int]], None] = lambda *_: None
         self.doubts: Callable[[float], Doubts] = lambda _: Doubts()
         self.ask_for_tries: Callable[[bool], None] = lambda _: None
-        self.on_bypass: Callable[[str], None] | None = None  # takes an interface whose packets go round the rules
+        self.on_bypass: Callable[[str, float], None] | None = None  # takes an interface, and until when to suspect it
         self._routing, self._kernel, self._reports = routing, kernel, reports
         self._counters = Counters() if may_count else None
         self._note_ability(may_count)
@@ -72,6 +73,10 @@ class Watch:
             self._exit_of[query] = way
             self._has_exits.set()
         return query in self._lost or way in self._exits.absent
+
+    def passes_the_rules(self, query: RouteQuery) -> bool:
+        each = self._streams.get(query)
+        return bool(each and each.passes_the_rules(time.monotonic()))
 
     def goes_by_own_evidence(self, query: RouteQuery) -> bool:
         """Whether a router's word about its viewer must leave it its route, since it is judged here."""
@@ -99,6 +104,8 @@ class Watch:
         if reading and not reading.is_partial:
             self._report_surpluses(reading)
             self._hear_of_surpluses(reported, reading)
+        if self._routing.unshaped.suspected:  # Which streams that stalls depends on their latest packets.
+            self._routing.note_news()
         self._follow_streams()
         if self._counters:
             if (now := time.monotonic()) >= self._check_at:
@@ -198,7 +205,8 @@ class Watch:
                 with self._changing_spots(each):
                     each.exited = each.key.at(Point.EXITED)
             elif reading.count(each.exited) is not None and each.surplus.shows_a_bypass(received):
-                self.on_bypass(hop.interface.settings.name)
+                each.bypassed_until = time.monotonic() + HOLD_S
+                self.on_bypass(hop.interface.settings.name, each.bypassed_until)
 
     def _weigh_denials(self, now: float, doubts: Doubts) -> tuple[set[RouteQuery], set[RouteQuery]]:
         """Returns the streams that have yet to overrule a router's word, and those of them that wait for a try.

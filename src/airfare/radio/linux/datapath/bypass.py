@@ -1,8 +1,10 @@
-"""Finds out from an interface's counters that its packets go round the rules, as under flow offloading of any kind.
+"""Suspects from an interface's counters that packets go round the rules, as under flow offloading of any kind.
 
-Offloading in software still passes our queue, where the packets that have no class are counted. Offloading in
+Offloading in software still passes our queue, where the packets that have lost their class are counted. Offloading in
 hardware passes no queue, so the device then counts more bytes than its root queue does. If the device does not count
-them either, the next relay does: see `arrival/evidence.py`.
+them either, the next relay does: see `arrival/surplus.py`.
+
+A suspicion stalls no stream whose own packets still pass the rules (`Unshaped.covers`).
 """
 
 import math
@@ -17,7 +19,7 @@ LEAST_KBPS = 200  # Programs with raw sockets, such as a DHCP server, go round t
 LEAST_FORWARDED_KBPS = 8  # A packet that is forwarded has no such excuse.
 READINGS = 2  # in a row, since some drivers count in bursts, and a relay that was paused has let its lease run out
 FRAMING = 2  # A tunnel counts its own headers, which can nearly double a small packet.
-HOLD_S = 600  # The evidence may end only because the streams have stalled, so a verdict stands for this long.
+HOLD_S = 7  # for which a suspicion outlasts its evidence. Stalled streams send none, so they are then tried again.
 
 _GET_LINK, _STATISTICS = 18, 23
 _LINK, _SENT = struct.Struct("=4xi8x"), struct.Struct("=24xQ")  # See `rtnl_link_stats64` in linux/if_link.h.
@@ -48,7 +50,7 @@ class Bypass:
 
     def note(self, new: Reading, rules_held_since: float) -> None:
         old, self._last = self._last, new
-        if old is None or old.at < rules_held_since:
+        if old is None or old.at < rules_held_since or not 0 < old.queued <= new.queued:  # or the queue was replaced
             self._in_a_row = 0
             return
         unqueued = new.sent - old.sent - FRAMING * (new.queued - old.queued)

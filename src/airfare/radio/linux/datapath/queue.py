@@ -15,7 +15,7 @@ from msgspec import Struct
 from airfare.radio.frames import NETWORK_CONTROL
 from airfare.radio.linux import bpf, nl80211
 from airfare.radio.linux.datapath import htb
-from airfare.radio.linux.datapath.bypass import HOLD_S, Bypass, Missed, Reading, queued_and_sent
+from airfare.radio.linux.datapath.bypass import Bypass, Missed, Reading, queued_and_sent
 from airfare.radio.linux.datapath.channel import Channel
 from airfare.radio.linux.datapath.detour import Detour, is_up
 from airfare.radio.linux.datapath.htb import Counts, FairQueue, HtbClass, Qdisc, Requests
@@ -27,6 +27,7 @@ log = logging.getLogger(__name__)
 
 PROBE_TO = "ff02::114", 9  # a link-local group that is set aside for experiments (RFC 4727), and the discard port
 TRIAL_CLASS = 0xFFFE  # It exists only while the kernel is asked whether it has fq_codel.
+COMPLAIN_S = 60.0
 CHECKED_AT_ONCE = 256  # classes. A larger tree is checked in turns, to bound the processor time.
 
 
@@ -109,7 +110,7 @@ class Queue:
         self._control_bytes = 0  # as of the last check
         self._is_blind = False  # Packets leave, but none is put in the class that the rules should give it.
         self._quick_bypass, self._slow_bypass = Bypass(), Bypass()  # Some drivers count only every few seconds.
-        self._bypassed_until = -math.inf
+        self._bypassed_until = self._complain_of_bypass_at = -math.inf
         self._index: int | None = None  # of the interface, when it was last looked at
         self._is_detoured = self._doubts_detour = False
         self._needs_building = True
@@ -214,11 +215,11 @@ class Queue:
         with contextlib.suppress(OSError):
             await self._check_bypass(self._quick_bypass, rules_held_since)
 
-    def note_bypass(self, until: float | None = None) -> None:
-        if not self.is_bypassed:
-            advice = "turn flow offloading off, and restart the relay"
+    def note_bypass(self, until: float) -> None:
+        if until > self._complain_of_bypass_at:
+            self._complain_of_bypass_at, advice = until + COMPLAIN_S, "turn flow offloading off"
             log.error("grants are not enforced on %s, since packets go round the rules: %s", self.interface, advice)
-        self._bypassed_until = max(self._bypassed_until, until or time.monotonic() + HOLD_S)
+        self._bypassed_until = max(self._bypassed_until, until)
 
     def note_news_of_devices(self) -> bool:
         """Returns whether the interface has been made anew, in which case the next `apply` builds the queue."""

@@ -7,7 +7,7 @@ A rival that the settings name is reached in the same way, by whatever route lea
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from ipaddress import ip_address, ip_network
 from pathlib import Path
 
@@ -75,8 +75,11 @@ class Gaps:
         }
         self.own_addresses = {key: address for key, address in found.items() if address}
 
-    def greet_all(self, now: float) -> None:
-        """A gap stays even if no stream takes it, since the relay at its far end may keep a copy of the ledger."""
+    def greet_all(self, now: float, in_use: Container[Address] = ()) -> None:
+        """A gap stays even if no stream takes it, since the relay at its far end may keep a copy of the ledger.
+
+        One to a relay that beacons reach too is kept only while it is `in_use`.
+        """
         self.greetings.forget_silent(now)
         self._greeted_at = {key: at for key, at in self._greeted_at.items() if now - at < RARE_CALL_S}
         latest = list(self._heard_at.items())[-2 * MAX_GAPS :]
@@ -84,7 +87,7 @@ class Gaps:
         self._exits = {address: each for address, each in self._exits.items() if address in self._heard_at}
         for address, heard_at in self._heard_at.items():
             gap_s = BEACON_S / 2 if now - heard_at < CALL_S else RARE_CALL_S
-            if not any(address.packed in each.holders for each in self._interfaces):  # Beacons reach those.
+            if address in in_use or not any(address.packed in each.holders for each in self._interfaces):
                 self.greet(now, address, gap_s=gap_s)
 
     def greet(self, now: float, to: Address, echo: bytes | None = None, *, gap_s: float = HURRIED_BEACON_S) -> None:

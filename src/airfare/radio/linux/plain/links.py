@@ -80,7 +80,7 @@ class PlainLinks:
         self.gates_report, self._rooms, self._far_fades = GateReport(), Rooms(), FarFades()
         self.has_gate = False
         self._gaps, self._pinger, self._interceptor = gaps, Pinger(), Interceptor()
-        self._exits: dict[str, Interface] = {}  # of the links in the last survey
+        self.exits: dict[str, Interface] = {}  # of the links in the last survey
         self._measured: set[str] = set()  # those of them whose first hops had their figures, if they have any
         self._interfaces, self._kernel, self._on_news = interfaces, kernel, on_news
         self._scout = Scout(kernel, self._pinger, gaps.greetings, prefixes)
@@ -157,13 +157,15 @@ class PlainLinks:
         asked = {name: each.way for name, each in self._links.items() if each.way and self._is_wanted(now, name)}
         ways = idle | {name: way for name, way in asked.items() if name in far or self._links[name].is_tail}
         exits = {name: interface for name, way in ways.items() if (interface := self._interface(way))}
-        self._note_exits(exits | {name: interface for name, (_, interface) in far.items()})
+        self._note_exits({name: interface for name, (_, interface) in far.items()} | exits)
         for interface in self._interfaces:
             own = {name: way for name, way in ways.items() if way.interface == interface.index}
             interface.note_plain_routers({name: PlainRouter(self._router_name(way), way) for name, way in own.items()})
-            interface.far_relays = {name: relay.says for name, (relay, its) in far.items() if its is interface}
-        links, self._measured = {}, {name for name, each in self._exits.items() if not each.awaits_figure(name)}
-        for name, interface in self._exits.items():
+            interface.far_relays = {
+                name: relay.says for name, (relay, _) in far.items() if self.exits[name] is interface
+            }
+        links, self._measured = {}, {name for name, each in self.exits.items() if not each.awaits_figure(name)}
+        for name, interface in self.exits.items():
             link = interface.first_hop(name, is_shaped=self._shapes)
             if name not in far and (router := self._scout.routers.get(ways[name])) and router.is_silent(now):
                 link = replace(link, kbps=0)
@@ -173,7 +175,7 @@ class PlainLinks:
                 link = replace(link, limit_kbps=self.gated_kbps[self._stated.name_of(name)], brake_kbps=None)
             links[name] = replace(link, is_gap=name in far, is_tail=name not in far)
         links = self._stated.with_shared_limits(links, self.gated_kbps, self.uses, self.rooms_kbps)
-        exits_of = {tail: each.settings.name for tail, each in self._exits.items()}
+        exits_of = {tail: each.settings.name for tail, each in self.exits.items()}
         crossed = [each.next_hop for each in self.crossings]
         return self._rooms.leave(now, self._stated, self.gates_report, links, exits_of, crossed)
 
@@ -207,12 +209,12 @@ class PlainLinks:
 
     def inlets(self) -> list[Inlet]:
         """Plain routers pass on whatever their households have marked, so none of these is trusted."""
-        return [Inlet(name, each.settings.name, b"", is_trusted=False) for name, each in self._exits.items()]
+        return [Inlet(name, each.settings.name, b"", is_trusted=False) for name, each in self.exits.items()]
 
     def status(self, now: float) -> RadioStatus:
         fenced = {name for name, each in self._links.items() if each.limit_kbps and self._needs_a_fence(each)}
-        names, relays = sorted({*self._exits, *(fenced if self._shapes else ())}), self._gaps.greetings.relays
-        links = [replace(self._status_of(n, n not in relays), is_only_fenced=n not in self._exits) for n in names]
+        names, relays = sorted({*self.exits, *(fenced if self._shapes else ())}), self._gaps.greetings.relays
+        links = [replace(self._status_of(n, n not in relays), is_only_fenced=n not in self.exits) for n in names]
         for gated in (each for each in self.gates_report.links if each.is_stated and each.down.is_learned):
             if (tail := StatedLink(gated.name).tail) not in (*names, *relays) and not self.gates_report.observes:
                 links.append(PlainLinkStatus(tail, True, gated.down.capacity_kbps, True, is_only_fenced=True))
@@ -355,10 +357,10 @@ class PlainLinks:
         return tails
 
     def _note_exits(self, exits: dict[str, Interface]) -> None:
-        for name in exits.keys() ^ self._exits.keys():
+        for name in exits.keys() ^ self.exits.keys():
             log.info("the link '%s' through plain routers is %s", name, "ready" if name in exits else "gone")
-        if exits != self._exits:
-            self._exits = exits
+        if exits != self.exits:
+            self.exits = exits
             self._on_news()
 
     def _far_relay(self, target: Target) -> str | None:
@@ -434,7 +436,7 @@ class PlainLinks:
 
     def _do_chores(self, now: float) -> None:
         scout = self._scout
-        self._gaps.greet_all(now)
+        self._gaps.greet_all(now, {each.relay for each in scout.destinations.values() if each.relay})
         self._note_busy(now, self._drawing)
         scout.forget_unneeded(now)
         busy: defaultdict[str | None, list[Target]] = defaultdict(list)

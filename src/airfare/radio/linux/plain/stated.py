@@ -64,7 +64,7 @@ class StatedTails:
     ) -> dict[str, Link]:
         """`found_kbps` is a gate's figure for each link that it shapes.
 
-        A steward sees only the links on its own channel, and a gap to a relay has a channel to itself. So a limit that
+        A steward sees only the links on its own channel, and each interface may have another. So a limit that
         several channels are under is split: each gets what its base layers take, and an equal part of the rest.
         """
         limits = {tail: dict(self._limits(tail, found_kbps, rooms_kbps)) for tail in links}

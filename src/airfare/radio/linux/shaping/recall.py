@@ -73,9 +73,10 @@ def recalling_program(maps: Maps, *, is_detour: bool = False, entrance: int | No
         *_note(maps, "classed"),
         jump("classed"),
         "missed",
-        *_count_miss(maps),
-        *_check_lease(),
+        *_find_state(maps),
         *_recall(maps),
+        *_count_miss(),
+        *_check_lease(),
         *_stop_short_of_a_fence(maps),
         *_give_class(),
         *_give_mark(),
@@ -166,15 +167,25 @@ def _find_slot(to: Register) -> Program:
     return [*offset, compute(to, "=", R0), compute(to, "+", R1)]
 
 
-def _count_miss(maps: Maps) -> Program:
+def _find_state(maps: Maps) -> Program:
     """A packet with both a mark and a class of the operator's may have passed the rules, and is left as it is."""
     return [
         load(R1, 4, PACKET, SkBuff.MARK),
-        jump_if(R1, "==", 0, "count"),
-        *_if_operators_class("pass", "count"),
-        "count",
+        jump_if(R1, "==", 0, "has missed"),
+        *_if_operators_class("pass", "has missed"),
+        "has missed",
         *look_up(maps.state, _INDEX, "pass"),
         compute(STATE, "=", R0),
+    ]
+
+
+def _count_miss() -> Program:
+    """Only a flow that the rules have classed before counts, since offloading takes a flow over after its start.
+
+    The packets of a VLAN or of a raw socket never meet the rules, and say nothing about streams.
+    """
+    return [
+        jump_if(VERDICT, "==", LANES.start, "counted"),
         load(R1, 4, PACKET, SkBuff.LENGTH),
         add_atomically(STATE, 8 * MISSED_BYTES, R1),
         load(R2, 4, PACKET, SkBuff.ARRIVED_BY),

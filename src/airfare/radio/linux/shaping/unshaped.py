@@ -10,11 +10,15 @@ from airfare.radio.linux.kernel import Address
 
 
 class Unshaped(Struct, frozen=True):
-    interfaces: frozenset[str] = frozenset()  # whose rules or queues are missing, or are bypassed
+    interfaces: frozenset[str] = frozenset()  # whose rules or queues are missing, or that are in a flowtable
     addresses: frozenset[Address] = frozenset()  # to which the firewall's classes clash with ours (see `unclassed`)
+    suspected: frozenset[str] = frozenset()  # the interfaces by which some packets seem to go round the rules
 
-    def covers(self, query: RouteQuery, interface: str) -> bool:
-        return interface in self.interfaces or (bool(self.addresses) and self._covers_destination(query))
+    def covers(self, query: RouteQuery, interface: str, *, passes_the_rules: bool = False) -> bool:
+        """Takes whether the rules have just counted this stream's own packets, which clears it of a suspicion."""
+        if interface in self.interfaces or (interface in self.suspected and not passes_the_rules):
+            return True
+        return bool(self.addresses) and self._covers_destination(query)
 
     def _covers_destination(self, query: RouteQuery) -> bool:
         try:
