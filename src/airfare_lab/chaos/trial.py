@@ -12,9 +12,9 @@ from msgspec.structs import fields, replace
 from airfare.protocol.constants import PROBE_S
 from airfare.protocol.zones.constants import SAVE_PERIOD_S
 from airfare_lab.audit.verdict import COSTS_OF_CAUTION
-from airfare_lab.chaos import long_routes, many_paths, meshes, rivals, trunks, workload, zones
+from airfare_lab.chaos import crowds, far_rivals, long_routes, many_paths, meshes, rivals, trunks, workload, zones
 from airfare_lab.chaos.cues import Cued
-from airfare_lab.chaos.timetable import Timetable, draw_timetable
+from airfare_lab.chaos.timetable import STEADY_STATE_S, Timetable, draw_timetable
 from airfare_lab.files import read_bytes, write_bytes
 from airfare_lab.scenario import Control, Scenario
 from airfare_lab.simulator.hazards import ClockJump, DiskState, DiskTrouble, Habits, Hazards, OneWayLoss, SlowProcessor
@@ -137,6 +137,10 @@ def draw_trial(seed: int) -> Trial:
     if seed >= trunks.FIRST_SEED:
         trunk = trunks.draw_trunk(seed)
         return Trial(Climate.FAIR, Timetable((), trunks.STARTS_S, trunk.duration_s), trunk, Hazards())
+    if seed in crowds.SEEDS:
+        return _without_faults(*crowds.draw_crowd(seed))
+    if seed in far_rivals.SEEDS:
+        return _without_faults(far_rivals.draw_far_rivals(seed), Habits())
     rng = Random(f"{seed}/trial")
     odds = _ODDS_FOR_STEWARDS if seed in zones.SEEDS else _ODDS
     (climate,) = rng.choices(list(odds), list(odds.values()))
@@ -174,6 +178,11 @@ def draw_trial(seed: int) -> Trial:
     hazards = replace(_draw_hazards(rng, climate, scenario, timetable), habits=_draw_habits(seed))
     hazards = replace(hazards, losses=losses or hazards.losses)
     return Trial(climate, timetable, scenario, hazards, bystanders=bystanders)
+
+
+def _without_faults(scenario: Scenario, habits: Habits) -> Trial:
+    timetable = Timetable((), scenario.duration_s - STEADY_STATE_S, scenario.duration_s)
+    return Trial(Climate.FAIR, timetable, scenario, Hazards(habits=habits))
 
 
 def _draw_habits(seed: int) -> Habits:

@@ -19,7 +19,7 @@ STARTS_S = 6.0  # all the streams start within this time
 def draw_trunk(seed: int) -> Scenario:
     rng = Random(f"{seed}/trunk")
     relays = "abcd"[: rng.choice([2, 2, 2, 3, 3, 4])]
-    ladders = {f"kind{n}": _draw_ladder(rng) for n in range(rng.randint(2, 6))}
+    ladders = {f"kind{n}": draw_ladder(rng) for n in range(rng.randint(2, 6))}
     starts = _draw_starts(rng, relays, ladders)
     links = [
         Link(a, b, channel, 1, ((0, _draw_mbps(rng, [ladders[s.ladder] for s in starts if s.home <= a < s.to])),))
@@ -37,7 +37,7 @@ def draw_trunk(seed: int) -> Scenario:
     )
 
 
-def _draw_ladder(rng: Random) -> Ladder:
+def draw_ladder(rng: Random) -> Ladder:
     """Draws a long ladder of fine steps that flattens out, or a short one whose steps differ widely."""
     if rng.random() < 0.25:
         layers, span, knee = rng.randint(12, MAX_LAYERS), rng.uniform(4, 16), rng.uniform(4, 16)

@@ -8,10 +8,12 @@ from airfare.model.ladder import Ladder
 from airfare_lab.chaos.timetable import Timetable
 from airfare_lab.scenario import Cap, Start, Stop, StreamEvent
 
+USUAL: Ladder = (500, 55.0), (1000, 70.0), (2000, 82.0), (4000, 91.0), (8000, 96.0)
+
 
 def draw_ladders(rng: Random) -> dict[str, Ladder]:
     """Draws ladders with varied base rates and 1 to 10 layers. Few of them are concave."""
-    ladders: dict[str, Ladder] = {"usual": ((500, 55.0), (1000, 70.0), (2000, 82.0), (4000, 91.0), (8000, 96.0))}
+    ladders: dict[str, Ladder] = {"usual": USUAL}
     for name in ("odd", "odder"):
         above = range(rng.choice([0, 1, 3, 5, 9]))
         kbps = accumulate([rng.choice([64, 300, 500, 1500]), *(rng.randint(50, 1500) for _ in above)])

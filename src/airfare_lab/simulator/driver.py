@@ -19,6 +19,7 @@ from airfare.model.stream import (
     Reply,
     Request,
     Result,
+    Revise,
     Show,
     Start,
     Stop,
@@ -68,6 +69,8 @@ class Sender:
         self._asking: tuple[int, Request] | None = None
         self._asked_at = 0.0  # when that request was first sent
         self._refused = False
+        self._revision: Revise | None = None  # which it has yet to make
+        self._next: Request | None = None  # the cap that follows that revision
         self._logged: Grant | None = None
         self._connection = 0  # counts connections, so that an answer on an earlier one is ignored
         self._is_subscribed = True  # after a lost connection, the daemon passes on no grant until it has answered
@@ -124,6 +127,8 @@ class Sender:
         if self._waiting and self._asking is None and not self._refused:
             index, event = self._waiting.popleft()
             self._asking, self._asked_at = (index, self._request(event)), self._home.t
+            if self._revision and isinstance(cap := self._asking[1], Cap):
+                self._asking, self._next = (index, replace(self._revision, number=cap.number)), cap
             self._home.lines.append(record.Request(self._home.t, index))
             self._ask(self._connection)
             if self.starting and self._chance(self._habits.onlookers):
@@ -153,7 +158,9 @@ class Sender:
         number = NEW_NUMBER if self._habits.like_the_library else None
         if isinstance(event, scenario.Start):
             to, asked_at = address_behind(event.to), self._home.wall_time
-            stream = Stream(event.stream, to, self._ladder, asked_at, event.priority, event.weight)
+            weight = self._habits.first_weights.get(event.stream, event.weight)
+            stream = Stream(event.stream, to, self._ladder, asked_at, event.priority, weight)
+            self._revision = Revise(event.stream, self._ladder, event.weight) if weight != event.weight else None
             return Start(
                 stream, asker=number and self._rng.getrandbits(53), number=number, new_name=self._habits.new_names
             )
@@ -201,12 +208,16 @@ class Sender:
             self._home.at(self._home.t + RETRY_S, lambda: self._ask(connection))
             return
         request = self._asking[1]
-        if reply.result is Result.NUMBERED and isinstance(request, Start | Cap):
+        if reply.result is Result.NUMBERED and isinstance(request, Start | Cap | Revise):
             self._asking = index, replace(request, number=reply.number)
             self._ask(connection)
             return
         if reply.grant:
             self._log(self.follower.apply(reply.grant))
+        if self._next and reply.result is Result.OK:
+            self._asking, self._next, self._revision = (index, self._next), None, None
+            self._ask(connection)
+            return
         self._home.lines.append(record.Reply(self._home.t, index, reply.result))
         if reply.result is Result.OK:
             self._after_an_ok(request)

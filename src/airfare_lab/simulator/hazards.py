@@ -72,6 +72,8 @@ class Habits(Struct, frozen=True):
     new_names: bool = True  # their starts say that the name is new, as the gate's and the origin's do
     hang_ups: float = 0.0  # the share of a start's attempts that are given up early, and made again
     onlookers: float = 0.0  # the share of starts that somebody else lists or asks about until they are answered
+    # These streams start with this weight, and revise it to their scenario's as the first step of their first cap.
+    first_weights: dict[str, float] = {}
 
 
 class Hazards(Struct, frozen=True):

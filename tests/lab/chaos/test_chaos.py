@@ -8,7 +8,7 @@ from functools import partial
 import pytest
 
 from airfare_lab import record, scenario
-from airfare_lab.chaos import replay, run, stage, trunks
+from airfare_lab.chaos import crowds, replay, run, stage, trunks
 from airfare_lab.chaos.batch import run_many
 from airfare_lab.chaos.timetable import Timetable
 from airfare_lab.chaos.trial import FIRST_FRESH_SEED, Climate, Trial, draw_trial, save_trial
@@ -70,6 +70,12 @@ def test_senders_that_hang_up_beside_onlookers_get_no_wrong_answer_and_are_seldo
 @pytest.mark.parametrize("seed", range(trunks.FIRST_SEED, trunks.FIRST_SEED + 8))
 def test_a_busy_trunk_keeps_its_promises(seed):
     check_batch([seed], late_share=0)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("number", [2, 9, 11, 21])
+def test_a_small_crowd_keeps_its_promises(number):
+    check_batch([crowds.SEEDS[number]], late_share=0)
 
 
 def test_a_run_goes_on_until_a_relay_that_nobody_remembers_has_answered():
