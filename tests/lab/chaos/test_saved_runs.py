@@ -45,6 +45,11 @@ def test_a_wobble_preempts_no_stream_for_the_stand_in_of_an_unheard_rival():
 
 
 @pytest.mark.slow
+def test_a_late_receipt_for_a_wobble_pins_no_stream():
+    assert "optimum" not in play(84102002).broken
+
+
+@pytest.mark.slow
 def test_a_start_is_answered_although_it_needs_the_seats_of_streams_from_beyond_a_dead_relay():
     assert not play(72003409).broken
 
@@ -130,7 +135,6 @@ def test_a_promise_of_time_is_kept_whichever_datagrams_are_lost(seed, promise):
     ("seed", "promise"),
     [
         pytest.param(100084115181, "overload", id="rivals that meet again end their overload in time"),
-        pytest.param(84102002, "optimum", id="a late receipt for a wobble pins no stream"),
         pytest.param(100084115184, "recovery", id="a backlog that crosses five zones is worked off"),
         pytest.param(100084119164, "recovery", id="a start is answered after new routes and a distant hub's takeover"),
     ],
