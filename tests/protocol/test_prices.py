@@ -12,7 +12,7 @@ from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import Result, Start, State, Stream
 from airfare.protocol.zones.constants import UNUSED_PRICE_S
 from airfare_lab.record import Prices
-from airfare_lab.scenario import Crash, Restart, Stop
+from airfare_lab.scenario import Control, Crash, Restart, Stop
 from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import ask, kept_promises, link, mesh, start, wait
 
@@ -183,3 +183,32 @@ def test_a_saved_price_does_not_expire_while_its_streams_wait_for_a_relay_furthe
     while simulation.grant("s0").state is not State.ACTIVE and simulation.now < back_at + 50:
         wait(simulation, 0.05)
     assert price_in_force(simulation, "a") > before / 2 > 0
+
+
+@pytest.mark.slow
+def test_a_restarted_relay_resumes_a_cheap_link_and_a_dear_one_each_at_its_own_price():
+    """The link to e is dear because it is in earshot of the crowded link from m to t."""
+    links = (
+        link("he", 60),
+        link("hw", 20),
+        link("em", 100),
+        link("mt", 20),
+        link("hx", channel=6),
+        link("hy", channel=11),
+    )
+    routes = ["he", *["hw"] * 6, *["mt"] * 28]
+    starts = [start(1 + n / 10, ends, f"s{n}", "news") for n, ends in enumerate(routes)]
+    scenario = mesh(links, *starts, Crash(45, "h"), Restart(47, "h"), control=Control(20, 0), duration_s=60)
+    simulation = Simulation(scenario)
+
+    def prices():
+        return {each.to: each.price for each in simulation.relay("h").status().links if each.reserved_kbps}
+
+    simulation.run_until(44.9)
+    before = prices()
+    simulation.run_until(47.1)
+    while len(prices()) < 2:
+        wait(simulation, 0.1)
+    wait(simulation, 1.5)
+    assert before["e"] > 3 * before["w"] > 0
+    assert prices() == pytest.approx(before, rel=0.3)

@@ -223,9 +223,7 @@ class Allocator:
             zone.changed |= prices.drop_lapsed(zone.routes.values())
         zone.weigh()
         self._aim(zone.changed)
-        for link in self._fallen:
-            if link.facts.saved_price:
-                prices.resume(link, now)
+        prices.resume(self._fallen, now)
         for link in zone.links.values():
             if link.air.wanted and link.facts.saved_price != link.resumed_price:
                 prices.resume_with_streams(link, now)

@@ -41,8 +41,7 @@ class Reports:
         fullest = sorted(link.groups, key=lambda group: -group.load.kept)[:MAX_REPORTED_GROUPS]
         seats = max([0, *[group.load.seats for group in link.groups]])  # Rounding can take a sum below zero.
         applying = max([seats, *[group.load.seats + group.load.applying for group in link.groups]]) - seats
-        price = sum([group.price for group in link.groups])
-        return LinkLoad(tuple(map(self._status, fullest)), seats, applying, price, len(link.groups))
+        return LinkLoad(tuple(map(self._status, fullest)), seats, applying, link.price, len(link.groups))
 
     def cause(self, path: Path) -> Cause:
         """Returns the cause of a path's obstacle, or else the group that limits it most."""

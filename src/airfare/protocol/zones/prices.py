@@ -114,6 +114,5 @@ def _total(prices: Prices) -> float:
     return sum(_by_channel(prices).values())
 
 
-def _have_moved(saved: Prices, prices: Prices) -> bool:
-    old, new = _by_channel(saved), _by_channel(prices)
+def _have_moved(old: Prices, new: Prices) -> bool:
     return old.keys() != new.keys() or any(not 1 / SAVE_CHANGE <= new[key] / old[key] <= SAVE_CHANGE for key in old)

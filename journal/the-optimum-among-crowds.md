@@ -1,0 +1,33 @@
+# The optimum among crowds
+
+**The problem.** With no fault, crowds of 40 to 250 streams stayed far under the optimum: [like streams across several zones](bugs/a-crowd-lost-its-upper-layers.md), [streams whose caps were lifted](bugs/lifted-caps-left-viewers-at-base.md) and [a heavy stream among light ones](bugs/a-heavy-stream-stayed-at-base.md).
+Chaos had not seen it, because its meshes have few streams and its trunks have no ties, caps or late starts. Seeds from 70000000000 now draw such crowds. Every figure below is from the simulator.
+
+## Could a mechanism be deleted?
+
+| the old code | lowest of 24 small meshes | runs under 95% | of 12 crowds, under 95% |
+| --- | --- | --- | --- |
+| everything | 99.7% | 0 | 4 |
+| no bargains | 93.0% | 1 | 1 |
+| no bargains or searches | 80.4% | 6 | 6 |
+
+Small meshes need both, but bargains harmed crowds. A rule that no change may lower utility was not measured. It could not mend the cases in which nothing changes.
+
+## The rules
+
+No single rule was enough. Each answers a failure that was seen without it.
+
+1. **A crowd bargains only for streams that stand out**, with over twice the utility of the 33rd.
+2. **A layer's reach counts all the other streams at their base layers.** We first took this for the whole cause of the heavy stream's trouble, but three runs failed just as before with it.
+3. **The rest of a crowd counts less its other zones' prices.** Each zone had charged a heavy stream for the same displaced viewers.
+4. **A new cap counts as a change**, as a start does. A zone had never offered a declined layer again.
+5. **The beam must beat a greedy choice.** With 300 streams on one link, the beam alone stayed at 88%.
+6. **In still air, prices count all the layers that a cap allows.** Two full zones had hidden the demand from each other, so their prices hardly rose, and one run stayed at 87.6%.
+7. **In still air, ties go by rank, and a layer that another zone took back waits 1 s.** Without this, rule 1 made two zones exchange a layer endlessly, with 297 switches in a minute.
+8. **In still air, a zone offers the airtime that it has left over, at any price.** Rule 6 brings the price of like streams to exactly what their next layer is worth. Two zones that both had room then each waited for the other to offer it, and three chains of ten rested at 95.2%. They now reach 100%.
+
+With rules 1 to 7, the lowest of 24 runs with fresh seeds and 30 to 250 streams rose from 26.9% to 99.9%.
+
+## What it costs
+
+Zones hear of each other's prices in steps, so like streams can seem to pay different prices for a while, and are then swapped for no gain. In the first 12 s of still air, utility among 80 like streams on three zones has dipped to 0 for a moment. That is before the optimum is due.
