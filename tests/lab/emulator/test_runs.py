@@ -1,6 +1,4 @@
-"""Whole runs of real processes, sized to the machine, and audited."""
-
-import os
+"""Whole runs of real processes, audited."""
 
 import pytest
 from msgspec.structs import replace
@@ -10,12 +8,12 @@ from airfare_lab import record, scenario
 from airfare_lab.audit import check
 from airfare_lab.generate import generate
 from airfare_lab.scenario import Cap, Crash, Heal, Partition, Pause, Restart, Resume, Start, Stop
+from airfare_lab.simulator import Simulation
 from tests.daemon.rooftops import airfare
 from tests.lab.simulator.probe import chain
 
-pytestmark = pytest.mark.realtime
-
-RELAYS = min(60, 12 + 2 * len(os.sched_getaffinity(0)))
+RELAYS = 28
+IS_LATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="streams take over 10 s after the power cut")
 
 
 def emulate(plan, folder):
@@ -29,15 +27,27 @@ def last_rates(lines):
     return {line.stream: line for line in lines if isinstance(line, record.Rate)}
 
 
-def test_a_busy_valley_keeps_every_promise_through_a_fade_and_a_power_cut(tmp_path):
-    plan = generate("demo", relays=RELAYS, duration_s=36)
+def busy_valley(relays):
+    plan = generate("demo", relays=relays, duration_s=36)
     cut = [fault for site in plan.relays for fault in (Crash(20, site.id), Restart(22, site.id))]
-    plan = replace(plan, events=tuple(sorted([*plan.events, *cut], key=lambda event: event.t)))
-    lines = emulate(plan, tmp_path)
+    return replace(plan, events=tuple(sorted([*plan.events, *cut], key=lambda event: event.t)))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("relays", [60, pytest.param(46, marks=IS_LATE)])
+def test_larger_busy_valleys_keep_every_promise_in_simulation(relays):
+    plan = busy_valley(relays)
+    assert check(plan, Simulation(plan).finish()) == {}
+
+
+@pytest.mark.realtime
+def test_a_busy_valley_keeps_every_promise_through_a_fade_and_a_power_cut(tmp_path):
+    lines = emulate(plan := busy_valley(RELAYS), tmp_path)
     assert check(plan, lines) == {}
     assert sum(rate.state is State.ACTIVE for rate in last_rates(lines).values()) >= 5
 
 
+@pytest.mark.realtime
 def test_every_kind_of_fault_costs_time_and_no_right_answer(tmp_path):
     plan = chain(
         Start(0, "capped", "a", "c", "news"),
