@@ -47,6 +47,16 @@ def test_neither_the_first_flood_nor_any_later_try_makes_a_packet_wait_for_60_ms
     assert flood.kbps > 0.65 * (1 - stream_share) * true_kbps
 
 
+@pytest.mark.parametrize("rivals_airtime", [0.6, 0.8, 1.0])
+def test_a_rivals_burst_that_ends_a_try_does_not_let_the_link_send_more_than_it_has_shown(rivals_airtime):
+    flood = Flood(20_000, 0.6)
+    while not (flood.shown.is_stepping and flood.kbps > 4000):
+        flood.run(TICK_S)
+    spare = 0.98 - 1.1 * flood.stream_share
+    flood.shown.step(flood._now, Reading(0.05, True, 0), 0, Fenced(False, 0, rivals_airtime, 0.4, spare), 0)
+    assert spare * flood.shown.kbps <= flood.kbps
+
+
 def test_a_true_figure_is_reached_and_the_next_flood_has_it_at_once():
     flood = Flood(FIGURE_KBPS, 0.2)
     flood.run(12)

@@ -96,7 +96,8 @@ class ShownSpeed:
 
     def step(self, now: float, reading: Reading, granted_kbps: float, fenced: Fenced, siblings_airtime: float) -> None:
         """Call it at each tick too. `siblings_airtime` is what the radio's other links are using, by their figures."""
-        free = max(1 - fenced.rivals_airtime - siblings_airtime, LEAST_FREE)
+        # A rival's burst must not make the link seem so fast that its own fence would let it send more than it has.
+        free = max(1 - fenced.rivals_airtime - siblings_airtime, fenced.spare, LEAST_FREE)
         wait_s = reading.seen_delay_s - PADDED_KBIT / max(self.sent_kbps, FIRST_KBPS)  # One packet ahead is no queue.
         is_clear = wait_s <= CLEAR_S and reading.delivered > 0
         self._clear_probes += is_clear
