@@ -33,7 +33,7 @@ from random import Random
 import uvloop
 
 from airfare.client import Client, Sender
-from airfare.daemon.main import raise_file_limit
+from airfare.daemon.open_files import raise_file_limit
 from airfare.model.stream import Grant, Reply, Result, State, Stream
 from airfare_lab.harness.namespace import Namespace
 from benchmarks.faults import FAULTS, Faults

@@ -30,7 +30,7 @@ from random import Random
 import uvloop
 
 from airfare.client import Client, Sender
-from airfare.daemon.main import raise_file_limit
+from airfare.daemon.open_files import raise_file_limit
 from airfare.model.ladder import Ladder
 from airfare.model.stream import Grant, Result, State, Stream
 from benchmarks.processes import held_to_share, memory_mb, processor_s

@@ -43,7 +43,7 @@ def map_(
     import uvloop
 
     from airfare.daemon.logs import logging_at
-    from airfare.daemon.main import raise_file_limit
+    from airfare.daemon.open_files import raise_file_limit
     from airfare_map.positions import Positions
     from airfare_map.server import MapServer, Settings
 

@@ -16,8 +16,9 @@ import pytest
 from msgspec.structs import replace
 
 from airfare.daemon.config import load_config
-from airfare.daemon.main import raise_file_limit, running
+from airfare.daemon.main import running
 from airfare.daemon.metrics import render_metrics
+from airfare.daemon.open_files import raise_file_limit
 from airfare.daemon.shell import Tally
 from airfare.daemon.store import Store
 from airfare.model.stream import Cap, Result, Start, Stream

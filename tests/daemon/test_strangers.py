@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from airfare.client import Client, Sender
-from airfare.daemon.main import raise_file_limit
+from airfare.daemon.open_files import raise_file_limit
 from airfare.model.stream import State, Stream
 from tests.daemon.rooftops import chain
 

@@ -10,7 +10,7 @@ from http.client import HTTPResponse
 import aiohttp
 import pytest
 
-from airfare.daemon.main import raise_file_limit
+from airfare.daemon.open_files import raise_file_limit
 from tests.daemon.rooftops import chain, wait_for
 
 pytestmark = [pytest.mark.realtime, pytest.mark.slow]

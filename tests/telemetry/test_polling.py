@@ -20,7 +20,7 @@ def counted(monkeypatch, answers):
 
     class Source:
         async def read(self):
-            if isinstance(answer := next(rest, None), Exception):
+            if isinstance(answer := next(rest, None), BaseException):
                 raise answer
             if answer is None:
                 poller.configure([])
@@ -52,6 +52,16 @@ def counted(monkeypatch, answers):
 
 def test_a_frozen_radio_stops_counting_after_half_a_minute_and_counts_again_when_it_moves(monkeypatch):
     assert counted(monkeypatch, [1] * 30 + [2]) == [*range(0, 30, 2), 60]
+
+
+class Panic(BaseException):
+    """As a library in Rust raises."""
+
+
+@pytest.mark.parametrize("error", [Panic(), OverflowError(), KeyError(), MemoryError(), AssertionError("secret")])
+def test_no_error_in_reading_a_radio_ends_the_polling_or_quotes_the_radio(monkeypatch, caplog, error):
+    assert counted(monkeypatch, [1, error, 2]) == [0, 7]
+    assert "its answer cannot be understood" in caplog.text and "secret" not in caplog.text
 
 
 def test_a_radio_that_fails_is_logged_once_and_asked_again(monkeypatch, caplog):

@@ -151,8 +151,8 @@ def _families(shell: Shell, status: RelayStatus, sums: _Sums) -> Iterator[Metric
 def _gate_metrics(gate: GateStatus | None) -> Iterator[Metric | Iterator[_Page]]:
     """They have no samples where no gate is meant to run."""
     report = gate.report if gate else GateReport()
-    running, managed = (gate.running, report.managed) if gate else (None, None)
-    yield GaugeMetricFamily("airfare_gate_up", "1 while the gate reports to its relay", running)
+    is_up, managed = (gate.running and not report.trouble, report.managed) if gate else (None, None)
+    yield GaugeMetricFamily("airfare_gate_up", "1 while the gate reports to its relay that it is at work", is_up)
     yield GaugeMetricFamily("airfare_managed_households", "Busy households that the gate shapes", managed)
     unread = len(report.unread_radios) if gate else None
     yield GaugeMetricFamily("airfare_unread_radios", "Radios that the gate cannot read", unread)

@@ -2,8 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, closing, suppress
+from contextlib import closing
 
 from airfare.daemon.config import ConfigError
 from airfare.daemon.gate import REREAD_S, Setup, run_until_changed
@@ -27,19 +26,9 @@ def setup_for_plans(settings: Settings) -> Setup | None:
     return Setup(EQUAL_TURNS, radio, config.api.url, settings.tokens.full, NO_HISTORY, config.history_file)
 
 
-@asynccontextmanager
-async def holding_plans(settings: Settings) -> AsyncIterator[None]:
-    task = asyncio.create_task(_hold_plans(settings))
-    task.add_done_callback(lambda _: task.cancelled() or task.result())  # A bug ends the daemon.
-    try:
-        yield
-    finally:
-        task.cancel()
-        with suppress(asyncio.CancelledError):
-            await task
+async def hold_plans(settings: Settings) -> None:
+    """Runs for ever. If the gate fails it begins again, as its own process would, and the relay's streams go on."""
 
-
-async def _hold_plans(settings: Settings) -> None:
     async def next_setup(old: Setup | None) -> Setup | None:
         while (new := setup_for_plans(settings)) == old:
             await asyncio.sleep(REREAD_S)
@@ -50,6 +39,6 @@ async def _hold_plans(settings: Settings) -> None:
             try:
                 with closing(Recorder(setup.history_file, setup.history)) as recorder:
                     await run_until_changed(setup, next_setup, recorder, is_lazy=True)
-            except ConfigError as error:
-                log.error("no household is held to its plan: %s", error)
+            except Exception as error:
+                log.error("no household is held to its plan: %s", error, exc_info=not isinstance(error, ConfigError))
                 await asyncio.sleep(RETRY_S)

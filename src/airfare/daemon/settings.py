@@ -188,16 +188,18 @@ def _parse(config: Config, path: Path | None) -> tuple[Listing, dict[str, bytes]
             data = files[LAST_GOOD_FILE] = _read(path)
             contents = parse_listing(data, config.pools, (each.name for each in own_links), read_network)
         tree = StatedTree.of(contents.links, own_links, config.name)
+        households, everything = Households(contents.households, tree), [*contents.households, *tree.links.values()]
+        digest = _digest(everything) if everything else ""
     except BadListing as error:
         raise ConfigError(f"{path}, {error}") from error
-    except ValueError as error:
+    except (ConfigError, ValueError) as error:
         raise ConfigError(str(error)) from error
+    except Exception as error:  # Another program writes this file, and no content of it may end the relay.
+        raise ConfigError(f"{path} cannot be understood: {error!r}") from error
     for radio in config.gate.radios if config.gate else ():
         if radio.link not in tree.links:
             contents = contents._replace(notes=(*contents.notes, f"No link is named {radio.link!r}, as a radio's is."))
-    households = Households(contents.households, tree)
-    everything = [*contents.households, *tree.links.values()]
-    return Listing(households, _digest(everything) if everything else "", contents.notes), files
+    return Listing(households, digest, contents.notes), files
 
 
 def without_a_restart(running: Config, wanted: Config) -> Config:

@@ -13,7 +13,7 @@ from msgspec import Meta, Struct
 
 from airfare.gate.sheet import tidy
 from airfare.model.notes import Notes
-from airfare.model.tree import MAX_MBPS
+from airfare.model.tree import MAX_MBPS, MIN_MBPS
 
 NETWORK_FILE = "network.json"
 SCHEMA_VERSION = 2  # of `libreqos_network.json`
@@ -174,4 +174,4 @@ def _read_version_3(document: object, notes: Notes) -> Network:
 
 
 def _limit(mbps: float | None) -> float | None:
-    return mbps if mbps and mbps <= MAX_MBPS else None
+    return max(mbps, 2 * MIN_MBPS) if mbps and mbps <= MAX_MBPS else None

@@ -98,6 +98,8 @@ def _decoded(data: bytes, notes: Notes) -> str:
 def _network(text: str, place: str, notes: Notes, *, has_circuits: bool = False) -> libreqos.Network:
     try:
         document = json.loads(text)
+        if half := re.search("[\ud800-\udfff]", text := json.dumps(document, ensure_ascii=False)):
+            raise ValueError(f"it has half of a character, in {text[max(half.start() - 30, 0) : half.end()]!a}")
         if has_circuits and not libreqos.is_version_3(document):
             raise ValueError("it has no schema_version. To use a network.json, name the ShapedDevices.csv beside it")
         return libreqos.read_network(document, notes)

@@ -123,7 +123,7 @@ def _row(form: _Format, headings: list[str], line: int, cells: list[str], delimi
         if re.fullmatch(r"[1-9]\d{0,2}" + ("," if delimiter == "," else "[.,]") + r"\d{3}", cell):
             advice = "Write it as in 1500, or 1.5"
             raise BadListing(line, f'the {heading} "{cell}" could be thousands or a fraction. {advice}')
-        if not re.fullmatch(r"\+?(\d*[.,]?\d+|\d+\.)([eE][+-]?\d{1,2})?", cell):
+        if not re.fullmatch(r"\+?(\d+\.?|\d*[.,]\d+)([eE][+-]?\d{1,2})?", cell):
             raise BadListing(line, f"the {heading} {cell[:40]!r} must be empty, or a number")
         return float(cell.replace(",", "."))
 

@@ -16,9 +16,9 @@ from airfare.model.stream import MAX_NAME_BYTES, Prefix
 
 MAX_LINKS, MAX_DEPTH = 5000, 24
 MAX_SHARED_LIMITS = 2 * MAX_DEPTH  # on one way, since each link may also be on a channel
-MAX_MBPS = 1e5
+MIN_MBPS, MAX_MBPS = 0.001, 1e5
 
-Mbps: TypeAlias = Annotated[float, Meta(gt=0, le=MAX_MBPS)]
+Mbps: TypeAlias = Annotated[float, Meta(ge=MIN_MBPS, le=MAX_MBPS)]
 Label: TypeAlias = Annotated[str, Meta(pattern=r"\A[^\x00-\x1f\x7f-\x9f]{1,200}\Z")]
 """A name in any script."""
 

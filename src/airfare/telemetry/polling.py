@@ -80,7 +80,7 @@ class Poller:
 
 
 async def read(source: Source) -> Reading:
-    """Raises Unreadable."""
+    """Raises Unreadable, whatever a radio's answer does to the code that reads it."""
     try:
         async with asyncio.timeout(READ_S):
             return await source.read()
@@ -88,6 +88,10 @@ async def read(source: Source) -> Reading:
         raise Unreadable(f"it has not answered within {READ_S:.0f} s") from None
     except OSError as error:
         raise Unreadable(f"it cannot be reached: {error.strerror}") from None
+    except (Unreadable, asyncio.CancelledError, KeyboardInterrupt, SystemExit, GeneratorExit):
+        raise
+    except BaseException as error:  # The SNMP library panics on some answers, and a panic is no `Exception`.
+        raise Unreadable(f"its answer cannot be understood ({type(error).__name__})") from None
     finally:
         if (task := asyncio.current_task()) and task.cancelling():  # `wait_for` can swallow that in Python 3.11.
             raise asyncio.CancelledError

@@ -60,10 +60,8 @@ class SnmpSource:
         try:
             return self._reading(await self._values())
         except TimeoutError:
-            self._walked_at = -math.inf
             raise Unreadable("it does not answer SNMP. Check its address and its community") from None
         except (SnmpError, ValueError, RuntimeError):
-            self._walked_at = -math.inf
             raise Unreadable("its answer to SNMP cannot be understood") from None
 
     async def aclose(self) -> None:
@@ -71,11 +69,13 @@ class SnmpSource:
 
     async def _values(self) -> dict[str, object]:
         """In version 1, a request gets no value at all if one of its stations has left."""
-        if time.monotonic() < self._walked_at + WALK_EVERY_S:
+        walked_at, self._walked_at = self._walked_at, -math.inf  # After any failure, it connects and walks anew.
+        if time.monotonic() < walked_at + WALK_EVERY_S:
             values: dict[str, object] = {}
             for first in range(0, len(self._oids), VALUES_AT_ONCE):
                 values |= await _retried(partial(self._session.get_many, self._oids[first : first + VALUES_AT_ONCE]))
             if len(values) == len(self._oids):
+                self._walked_at = walked_at
                 return values
         await self._connect()
         for model in MODELS[self._radio.kind]:
@@ -84,7 +84,6 @@ class SnmpSource:
                     values |= await self._walk(column)
                 self._model, self._oids, self._walked_at = model, list(values), time.monotonic()
                 return values
-        self._walked_at = -math.inf
         raise Unreadable(f"it gives no capacity: it has no station, or is not of the kind {self._radio.kind}")
 
     async def _connect(self) -> None:

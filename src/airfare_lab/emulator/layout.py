@@ -8,7 +8,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from airfare.daemon.main import raise_file_limit
+from airfare.daemon.open_files import raise_file_limit
 from airfare.model.summary import METRES_PER_DEGREE, Location
 from airfare_lab.scenario import Scenario, Start
 
