@@ -25,6 +25,7 @@ No single rule was enough. Each answers a failure that was seen without it.
 6. **In still air, prices count all the layers that a cap allows.** Two full zones had hidden the demand from each other, so their prices hardly rose, and one run stayed at 87.6%.
 7. **In still air, ties go by rank, and a layer that another zone took back waits 1 s.** Without this, rule 1 made two zones exchange a layer endlessly, with 297 switches in a minute.
 8. **In still air, a zone offers the airtime that it has left over, at any price.** Rule 6 brings the price of like streams to exactly what their next layer is worth. Two zones that both had room then each waited for the other to offer it, and three chains of ten rested at 95.2%. They now reach 100%.
+9. **A crowd whose single layers matter follows its pool's advice.** Where base layers nearly fill a row of zones, one large layer in one zone may have to make way for seven small ones that cross several. After rule 1 nothing found that exchange, and one run of 16 stayed at 90.9%. It now reaches 98.1%, and the lowest of 30 fresh runs with 40 to 150 streams is 98.1%.
 
 With rules 1 to 7, the lowest of 24 runs with fresh seeds and 30 to 250 streams rose from 26.9% to 99.9%.
 

@@ -84,3 +84,20 @@ def _with(scenario, links, starts, ladder):
 def lowest_share_of_the_optimum(scenario, **options):
     """Returns it for the time from 30 s after the last answer, or None if the run ends sooner."""
     return Utility(Run(scenario, Simulation(scenario, **options).finish()), cores=1).calm_share()
+
+
+def nearly_full_row(seed, count):
+    """Each link of a row is a zone that base layers nearly fill, so that single layers matter even among many."""
+    rng = Random(seed)
+    relays = "abcdef"[: rng.randint(3, 6)]
+    ladders = {"usual": USUAL, "two": ((500, 55.0), (4000, 91.0)), "odd": draw_ladder(rng)}
+    kinds = rng.sample(sorted(ladders), rng.choice([1, 1, 3]))
+    weights = rng.choice([[1], [1], [1, 1.5], [1] * 9 + [10]])
+    routes = [sorted(rng.sample(relays, 2)) for _ in range(count)]
+    starts = [
+        start(1 + 3 * n / count, ends, f"s{n}", rng.choice(kinds), weight=rng.choice(weights))
+        for n, ends in enumerate(routes)
+    ]
+    bases = {ends: sum(a <= ends[0] < b for a, b in routes) / 2 for ends in pairwise(relays)}
+    links = [link(ends, round(bases[ends] / 0.9 + rng.uniform(5, 16), 2), channel=n) for n, ends in enumerate(bases, 1)]
+    return mesh(links, *starts, ladders=ladders, control=Control(rng.choice([20, 150]), 0), duration_s=50)

@@ -7,7 +7,7 @@ import pytest
 
 from airfare_lab.scenario import Cap, Control
 from tests.protocol.meshes import link, mesh, start
-from tests.protocol.still_meshes import USUAL, lowest_share_of_the_optimum
+from tests.protocol.still_meshes import USUAL, lowest_share_of_the_optimum, nearly_full_row
 
 LADDERS = {"usual": USUAL, "class": ((500, 55.0), (8000, 96.0))}
 
@@ -52,3 +52,10 @@ def test_a_heavy_stream_gets_its_large_layer_among_forty_light_ones(capacities, 
     ends = "a", "abcd"[len(capacities)]
     events = *viewers("a", [ends] * 40), start(at, ends, "class", "class", weight=weight)
     assert lowest_share_of_the_optimum(row_of_zones(capacities, *events, hop_ms=20)) > 0.97
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", ["tight 80 2", "tight 80 3"])
+def test_a_crowd_that_has_room_for_only_a_few_large_layers_comes_within_3_percent(seed):
+    """One large layer of a stream in one zone must make way for the small layers of several that cross more."""
+    assert lowest_share_of_the_optimum(nearly_full_row(seed, count=80)) > 0.97

@@ -24,7 +24,7 @@ def draw_far_rivals(seed: int) -> Scenario:
     lengths = [rng.choice([PROMISED_HOPS, PROMISED_HOPS, rng.randint(2, PROMISED_HOPS)]) for _ in range(count)]
     routes = [[gateway, *(names.pop() for _ in range(hops))] for hops in lengths]
     changed_at, are_strangers = round(rng.uniform(25, 35), 2), rng.random() < 0.5
-    duration_s = changed_at + STEADY_STATE_S
+    duration_s = round(changed_at + STEADY_STATE_S, 2)
     mbps = round(each * rng.choice([rng.uniform(0.6, 1), rng.uniform(1.5, 4)]) * (1 if are_strangers else count), 2)
     faded = [] if are_strangers else rng.sample(routes, rng.choice([1, 1, count]))
     links: list[Link] = []

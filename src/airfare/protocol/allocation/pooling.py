@@ -21,7 +21,9 @@ class Pooling:
 
     @property
     def needs_advice(self) -> bool:
-        return any(path.proposed for path in self._zone.paths.values())
+        paths = self._zone.paths.values()
+        is_a_stated_crowd = c.BARGAINED_STREAMS < len(paths) <= c.MAX_STATED_STREAMS and self.is_needed
+        return is_a_stated_crowd or any(path.proposed for path in paths)
 
     @property
     def still_at(self) -> float:
