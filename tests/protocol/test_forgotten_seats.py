@@ -78,7 +78,7 @@ def test_a_restart_that_is_long_past_keeps_no_start_waiting_at_a_relay_that_only
 @pytest.mark.slow
 @pytest.mark.parametrize("home_is_back_at", [35, 61])
 @pytest.mark.parametrize("ends", ["aA", "bB"], ids=["beside its link", "on its link"])
-def test_a_recovered_start_of_a_lower_rank_does_not_evict_a_stream_whose_guard_was_away(ends, home_is_back_at):
+def test_a_recovered_start_whose_sender_has_gone_does_not_evict_a_stream_whose_guard_was_away(ends, home_is_back_at):
     """It never had its `ok`. Its air has gone to another stream, so it waits until it is abandoned."""
     links = [
         link("aA", 0.9),
@@ -93,7 +93,7 @@ def test_a_recovered_start_of_a_lower_rank_does_not_evict_a_stream_whose_guard_w
     )
     simulation = Simulation(scenario)
     simulation.run_until(5)
-    simulation.hosts["h"].ask(Start(Stream("gone", ends[1], SIZES["small"], 0.0, priority=-5)), lambda reply: None)
+    simulation.hosts["h"].ask(Start(Stream("gone", ends[1], SIZES["small"], 0.0, priority=5)), lambda reply: None)
 
     def crash_before_the_ok(host, output):
         if isinstance(output, Answer) and host.name == "h":

@@ -377,11 +377,21 @@ def test_a_start_that_was_never_answered_gets_its_ok_however_late_its_repeat_com
     [(), (Pause(35, "a"), Resume(40, "a")), (Crash(35, "a"), Restart(36, "a"))],
     ids=["no more faults", "a pause", "another crash"],
 )
-def test_a_saved_start_that_is_never_asked_again_evicts_nobody_of_a_higher_rank(faults):
-    simulation, _ = with_its_sender_away(*faults, priority=-1)
+@pytest.mark.parametrize("priority", [1, -1])
+def test_a_saved_start_that_is_never_asked_again_evicts_nobody(faults, priority):
+    simulation, _ = with_its_sender_away(*faults, priority=priority)
     assert states(simulation.finish(), "other") == [State.ACTIVE]
     grant = simulation.relay("a").session("s").grant
-    assert (grant.state, grant.cause.why) == (State.PREEMPTED, Why.FULL)
+    assert (grant.state, grant.cause.why) == (State.STALLED, Why.FULL)
+
+
+@pytest.mark.parametrize("onlooker", [stream.Show("s"), stream.Explain("s"), stream.Cap("s", 900)], ids=repr)
+def test_an_onlooker_gives_no_rank_to_a_start_that_was_never_answered(onlooker):
+    simulation, _ = with_its_sender_away(Crash(45, "a"), Restart(46, "a"))
+    simulation.run_until(30)
+    assert ask(simulation, "a", onlooker).result is Result.OK
+    simulation.run_until(60)
+    assert states(simulation.hosts["b"].lines, "other") == [State.ACTIVE]
 
 
 def test_a_recovered_stream_that_nobody_follows_runs_once_there_is_room_and_is_then_admitted():
@@ -391,18 +401,26 @@ def test_a_recovered_stream_that_nobody_follows_runs_once_there_is_room_and_is_t
     assert ask(simulation, "a", request).result == "ok"
 
 
-def beside_a_stream_that_is_preempted(until):
+def beside_a_stream_that_is_preempted(until, is_followed):
     """The other stream goes on to d, over a link on another channel that fades at 30 s.
 
-    The sender of s never asks again. Returns the record, and the states of s with the times at which they began.
+    The sender of s never asks again. It outranks the other unless it `is_followed`.
+    Returns the record, and the states of s with the times at which they began.
     """
     links = [link("ab", channel=2), link("bc", 0.8), link("aw", channel=3), link("bx", channel=4)]
     fading = link("cd", ((0, 40), (30, 0.1), (until, 40)), channel=5)
-    events = start(1, "ac", priority=-1), start(20, "bd", "other"), Restart(25, "a"), Restart(25, "w")
+    events = (
+        start(1, "ac", priority=-1 if is_followed else 1),
+        start(20, "bd", "other"),
+        Restart(25, "a"),
+        Restart(25, "w"),
+    )
     simulation = Simulation(mesh([*links, fading], *events, duration_s=60))
     simulation.watch(crash_before_the_ok(simulation))
     simulation.run_until(24)
     del simulation.hosts["a"].senders["s"]
+    if is_followed:
+        simulation.at(25.1, lambda: simulation.hosts["a"].ask(stream.Refresh("s"), lambda _: None))
     began = {}
 
     def note(_, output):
@@ -416,7 +434,7 @@ def beside_a_stream_that_is_preempted(until):
 
 
 def test_a_recovered_stream_runs_on_the_idle_air_of_a_stream_that_stays_preempted():
-    lines, began = beside_a_stream_that_is_preempted(until=100)
+    lines, began = beside_a_stream_that_is_preempted(until=100, is_followed=True)
     assert list(began) == [State.STALLED, State.PREEMPTED, State.ACTIVE]
     assert states(lines, "other") == [State.ACTIVE, State.PREEMPTED]
     assert 0 < began[State.ACTIVE] - rates(lines, "other")[-1].t <= 14
@@ -424,8 +442,15 @@ def test_a_recovered_stream_runs_on_the_idle_air_of_a_stream_that_stays_preempte
 
 @pytest.mark.parametrize("dip_s", [3, 9])
 def test_a_recovered_stream_gives_the_air_back_to_a_higher_rank_that_a_dip_preempts(dip_s):
-    lines, began = beside_a_stream_that_is_preempted(until=30 + dip_s)
+    lines, began = beside_a_stream_that_is_preempted(until=30 + dip_s, is_followed=True)
     assert State.PREEMPTED in began
+    assert states(lines, "other") == [State.ACTIVE, State.PREEMPTED, State.ACTIVE]
+
+
+@pytest.mark.parametrize("dip_s", [3, 9])
+def test_a_recovered_stream_leaves_the_seat_of_a_stream_that_a_dip_preempts(dip_s):
+    lines, began = beside_a_stream_that_is_preempted(until=30 + dip_s, is_followed=False)
+    assert list(began) == [State.STALLED]
     assert states(lines, "other") == [State.ACTIVE, State.PREEMPTED, State.ACTIVE]
 
 
@@ -559,11 +584,14 @@ def test_a_home_that_has_opened_millions_of_paths_still_keeps_its_seats_after_a_
 
 
 @pytest.mark.parametrize("disk", ["kept", "empty"])
-def test_a_stream_has_its_rank_with_no_word_from_its_sender_although_the_power_fails_everywhere_as_its_ok_arrives(disk):
+def test_a_stream_has_its_rank_although_the_power_fails_everywhere_as_its_ok_arrives(disk):
+    """If no disk is left that knows of the `ok`, only a follower tells it from a start that never had one."""
     simulation, _ = answered_before_the_crash(followed=False, crash_after_s=0)
     simulation.add(*(event for name in "bw" for event in (Crash(simulation.now, name), Restart(10, name))))
     simulation.run_until(24)
     simulation.restore({"a": {}} if disk == "empty" else {})
+    if disk == "empty":
+        simulation.at(25.1, lambda: simulation.hosts["a"].ask(stream.Refresh("s"), lambda _: None))
     simulation.run_until(35)
     assert simulation.relay("a").session("s").grant.state is State.ACTIVE
     assert simulation.grant("other").state is State.PREEMPTED

@@ -98,7 +98,8 @@ class Revisions:
         trial.row, trial.grant, trial.is_ending = account.row, account.grant, account.is_ending
         sent_layers = layers_under(trial.stream.ladder, account.grant.kbps) if account.grant else 0
         top, since = min(trial.top, max(sent_layers, 1)), trial.session.since
-        trial.session.step(Orders(top, may_run, since + SAVING_S, explain=False, sent_at=since, is_awaited=True))
+        orders = Orders(top, may_run, since + SAVING_S, False, since, is_awaited=True, has_rank=account.has_rank)
+        trial.session.step(orders)
         trial.ascend(self._clock.now)
 
     def _waiting_for(self, trial: Account, attempt: Revise | None = None) -> list[Waiter]:
