@@ -50,6 +50,32 @@ def test_a_stream_keeps_its_rank_through_a_power_cut_that_sets_every_clock_back(
     assert survivor(scenario, *[ClockJump(relay, 6, -50 * YEAR_S) for relay in "abcdex"]) == ["earlier"]
 
 
+@pytest.mark.parametrize("by_s", [-50 * YEAR_S, -20], ids=["to 1970", "to the time of the cut"])
+@pytest.mark.parametrize("home", "ae")
+def test_a_start_that_waits_through_a_power_cut_which_sets_every_clock_back_does_not_come_first(home, by_s):
+    cut = [event for relay in "abcdex" for event in (Crash(6, relay), Restart(26, relay))]
+    hazards = Hazards(jumps=tuple(ClockJump(relay, 6, by_s) for relay in "abcdex"))
+    simulation = Simulation(two_homes(start(1, "ax", "earlier"), *cut, fade_at=45), hazards)
+    simulation.run_until(5)
+    cut_at = simulation.hosts[home].wall_time + 1
+    simulation.run_until(30)
+    later = Stream("later", address_behind("x"), LADDERS["flat"], asked_at=cut_at)
+    assert ask(simulation, home, Start(later, waited_s=24, sender_time=cut_at + 24)).result == "ok"
+    simulation.finish()
+    assert simulation.grant("earlier").state is State.ACTIVE
+
+
+@pytest.mark.parametrize("after_s", [0.1, 5])
+def test_a_pause_of_its_home_lets_no_sender_with_a_slow_clock_come_first(after_s):
+    simulation = Simulation(two_homes(start(1, "ax", "earlier"), Pause(8, "a"), Resume(9, "a")))
+    simulation.run_until(9 + after_s)
+    slow = simulation.hosts["a"].wall_time - 45
+    later = Stream("later", address_behind("x"), LADDERS["flat"], asked_at=slow)
+    assert ask(simulation, "a", Start(later, sender_time=slow)).result == "ok"
+    simulation.finish()
+    assert simulation.grant("earlier").state is State.ACTIVE
+
+
 def test_a_start_that_waited_at_a_paused_home_ranks_by_when_it_was_sent():
     events = (
         start(0, "ab", "other"),

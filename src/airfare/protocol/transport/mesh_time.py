@@ -5,16 +5,18 @@ do. The time then runs on from there. So it never goes back, and a clock that is
 A time is a little old when it arrives, so no relay can get ahead of the one that it follows.
 """
 
+import math
 from collections.abc import Iterable
 
 from airfare.protocol.clock import Alarm, Clock
-from airfare.protocol.transport.constants import LATEST_TIME_S, TIME_CHECK_S, TIME_STEP_S
+from airfare.protocol.transport.constants import LATEST_TIME_S, TIME_CHECK_S, TIME_JUMP_S, TIME_STEP_S
 from airfare.protocol.transport.peer import Peer
 
 
 class MeshTime:
     def __init__(self, clock: Clock, neighbours: Iterable[Peer]) -> None:
         self.offset_s = 0.0  # from the relay's own clock, which never jumps
+        self.steady_since = -math.inf  # by that clock. Before this, the mesh may have had quite another time
         self._clock, self._neighbours = clock, neighbours
         self._next_check = Alarm(clock, self._poll_neighbours)
 
@@ -30,6 +32,8 @@ class MeshTime:
     def reach(self, time: float) -> None:
         """Takes in that this time has passed. If that is news, the neighbours are told too."""
         if self.now + TIME_STEP_S < time < LATEST_TIME_S:
+            if time > self.now + TIME_JUMP_S:
+                self.steady_since = self._clock.now
             self.offset_s = time - self._clock.now
             self._next_check.within(0)
 
