@@ -133,10 +133,7 @@ def test_an_empty_home_recovers_a_ledger_that_takes_more_datagrams_than_it_can_q
         assert ask(simulation, "h", stream.Start(stream.Stream(name, "d", ((1, 1.0),), 0))).cause.why is Why.CANCELLED
 
 
-ON_ONE_DISK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its new epoch would be on one disk alone")
-
-
-@pytest.mark.parametrize("neighbours", [pytest.param("d", marks=ON_ONE_DISK), "xd", "xyd"])
+@pytest.mark.parametrize("neighbours", ["d", "xd", "xyd"])
 def test_a_home_that_restarts_on_a_full_disk_resumes_its_streams_and_confirms_no_change(neighbours):
     scenario = star(neighbours, *STARTS, *changes(10), Crash(20, "h"), Restart(21, "h"))
     simulation = play(scenario, hazards=Hazards(disks=(DiskTrouble("h", 19, 50, DiskState.FULL),)))
