@@ -3,16 +3,19 @@
 They run in tc, so no firewall rule, mark or flush changes what they do. They read only addresses, ports and sizes.
 They pick out nothing once the gate's lease has run out, so a gate that has died or hangs slows nobody.
 
+A packet that has no class to wait in is policed: it is dropped if it exceeds its household's plan, or else passes.
+That needs only the file of households, so a plan holds before any route is known or any class has been made.
+
 The class travels to the gate's queue in the packet's `tc_index`, which leaves its priority and its mark as they were.
 """
 
 import socket
-from collections.abc import Iterator, Set
+from collections.abc import Iterable, Iterator, Sequence, Set
 from contextlib import suppress
 from ipaddress import IPv6Address, ip_network
 from typing import NamedTuple
 
-from airfare.gate.numbers import HOUSEHOLDS, LINKS, MAJOR, Direction, Part, household_class, streams_class
+from airfare.gate.numbers import DROP_CLASS, HOUSEHOLDS, LINKS, MAJOR, Direction, Part, household_class, streams_class
 from airfare.model.bookings import MAX_BOOKINGS, MAX_SOURCES
 from airfare.model.marks import DEMOTED_MARKS, MARKS
 from airfare.radio.linux import ebpf
@@ -32,23 +35,41 @@ from airfare.radio.linux.ebpf import (
     look_up,
     store,
 )
-from airfare.radio.linux.headers import IPV6, MAPPED, copy, copy_ipv4_address, copy_ipv6_address, read_header
+from airfare.radio.linux.headers import MAPPED, copy, copy_ipv4_address, copy_ipv6_address, read_header
 from airfare.radio.linux.kernel import Address
 from airfare.radio.linux.shaping import classes as relays
 
 SMALL_BYTES = 128  # An acknowledgement or a probe is no longer than this, and a request for a page or a segment is.
 VOICE_BYTES = 300  # Beside a tunnel, only packets up to this size stay in the class of calls.
+FRAMING_BYTES = 128  # more than any link adds to a packet, and than the headers of an offloaded packet's segment
 QUIC_PORT = 443
 SHORT_ANSWER_BYTES, REST_NS = 64_000, 300_000_000
 MAX_PREFIXES = 100_000
 STRANGER = 0  # the number of a household that has no classes yet
 STRANGERS = 256  # that can be noted between two readings. Any others are noted at a later packet
+NO_PLAN = 0  # the number of the plan of a household that has no ceiling
+POLICED_BURST_NS = 250_000_000  # of a plan's rate. Calls have twice as much, so a download's excess is dropped first
+NEW_MARK_NS = 2_000_000_000  # A household's marks may be a new stream's if it has sent no unexpected one for so long.
+LINK_LOCAL = "fe80::/10", "ff02::/16"
 
 R0, R1, R2, R3, R4, R5, PACKET, HOUSEHOLD, CLASS, RECORD, STACK = Register
 # On the stack, where no short value begins a word.
-_INDEX, _PORTS, _TRANSPORT, _MARK, _HEADER, _KEY = -4, -12, -20, -28, -80, -100
-_ADDRESS = _KEY + 4
-_TICK_BITS, _GRACE_TICKS, _TICKS_BETWEEN_GRACES = 28, 8, 112  # A tick is 0.27 s, so those are 2 s and 30 s.
+_INDEX, _PORTS, _TRANSPORT, _MARK, _HEADER, _KEY, _PLAN, _NOW_NS, _FAR_KEY = (
+    -4,
+    -12,
+    -20,
+    -28,
+    -80,
+    -100,
+    -108,
+    -120,
+    -140,
+)
+_ADDRESS, _FAR_ADDRESS = _KEY + 4, _FAR_KEY + 4
+_NUMBER_BITS = 16  # A prefix's value has its household's number in these, and its plan's above them.
+_COST_BITS = 10  # of fraction, in the nanoseconds that a byte takes at a plan's rate
+_LEASE_ENDS_NS, _HAS_NEW_MARK = 0, 1  # the words that concern no one household
+_COST, _PAID_UNTIL_NS, _PLAN_WORDS = 0, 2, 4  # A plan's record has each of the first two for each direction.
 
 
 class HouseholdBytes(NamedTuple):
@@ -71,9 +92,11 @@ class LinkBytes(NamedTuple):
     streams: int = 0
 
 
-_WORDS = 12  # in a household's or a link's record: three totals for each direction, and then these of a household
+_WORDS = 17  # in a household's or a link's record: three totals for each direction, and then these of a household
 _LINK, _MEETING = 6, 7  # The last is the booked meeting that has sent it something, until that is read.
 _SENT_AT_NS, _ASKED_AT_BYTES, _IS_TUNNELLING = 8, 9, 10  # The last has a word for each direction.
+_CLASSES = 12  # likewise: a bit for each `Part` whose class the kernel has
+_MARKED_AT_NS, _IN_USE = 14, 15  # The last is its address in its latest large packet, and takes two words.
 
 
 class Classifier:
@@ -85,34 +108,61 @@ class Classifier:
         self._households = ebpf.SharedArray(HOUSEHOLDS.stop, _WORDS)
         self._links = ebpf.SharedArray(LINKS.stop, _WORDS)
         self._strangers = ebpf.SharedArray(STRANGERS, 2)
-        self._lease = ebpf.SharedArray(1, 1)  # when it ends, in nanoseconds
-        self._destinations, self._graces = ebpf.PrefixTrie(MAX_PREFIXES), ebpf.SharedArray(HOUSEHOLDS.stop, 1)
-        self._expected: Set[str] = set()
+        self._plans = ebpf.SharedArray(HOUSEHOLDS.stop, _PLAN_WORDS)
+        self._state = ebpf.SharedArray(1, 2)
+        self._destinations, self._own = _PrefixSet(), _PrefixSet()
 
     def close(self) -> None:
-        for trie in self._prefixes, self._sources, self._destinations:
+        for trie in self._prefixes, self._sources, self._destinations.trie, self._own.trie:
             trie.close()
-        for array in self._households, self._links, self._strangers, self._lease, self._graces:
+        for array in self._households, self._links, self._strangers, self._plans, self._state:
             array.close()
 
     def renew_lease(self, until: float) -> None:
         """Takes a time on the monotonic clock."""
-        self._lease.words[0] = round(until * 1e9)
+        self._state.words[_LEASE_ENDS_NS] = round(until * 1e9)
 
     def expect_streams(self, destinations: Set[str]) -> None:
         """Takes the prefixes to which granted streams come from the mesh. A mark counts only on the way to these."""
-        for prefix in self._expected - destinations:
-            self._destinations.remove(*_key(prefix))
-        for prefix in destinations - self._expected:
-            self._destinations.put(*_key(prefix), 1)
-        self._expected = destinations
+        self._destinations.become(destinations)
 
-    def put(self, prefix: str, household: int) -> None:
-        self._prefixes.put(*_key(prefix), household)
+    def take_new_mark(self) -> bool:
+        """Whether a household has begun to send marks to another address, as a stream that was just granted would."""
+        has_any, self._state.words[_HAS_NEW_MARK] = self._state.words[_HAS_NEW_MARK], 0
+        return bool(has_any)
+
+    def expect_answers(self, addresses: Iterable[Address]) -> None:
+        """Takes this machine's addresses. Small ICMP to those, as in answer to a probe, waits in no queue."""
+        self._own.become({*map(str, addresses), *LINK_LOCAL})
+
+    def set_plan(self, plan: int, kbps: Sequence[float]) -> None:
+        """Takes the rate of frames in each direction, which may be infinite."""
+        for direction, each in enumerate(kbps):
+            self._plans.words[_PLAN_WORDS * plan + _COST + direction] = round(8e6 * 2**_COST_BITS / each)
+
+    def put(self, prefix: str, household: int, plan: int = NO_PLAN) -> None:
+        self._prefixes.put(*_key(prefix), plan << _NUMBER_BITS | household)
 
     def remove(self, prefix: str) -> None:
         with suppress(FileNotFoundError):
             self._prefixes.remove(*_key(prefix))
+
+    def clear(self, household: int) -> None:
+        """Forgets all but the totals of the household that had this number before."""
+        for place in range(_WORDS * household + _LINK, _WORDS * (household + 1)):
+            self._households.words[place] = 0
+
+    def note_classes(self, household: int, direction: Direction, *, has_bulk: bool, has_calls: bool) -> None:
+        """Call it once the kernel has them. Until then their packets are policed."""
+        self._households.words[_WORDS * household + _CLASSES + direction] = (
+            has_bulk << Part.BULK | has_calls << Part.CALLS
+        )
+
+    def take_address_in_use(self, household: int) -> Address | None:
+        """Its own, in the latest large packet since the last call."""
+        words = self._households.words[_WORDS * household + _IN_USE :][:2]
+        packed, words[0], words[1] = words.tobytes(), 0, 0
+        return _address(packed) if any(packed) else None
 
     def move(self, household: int, link: int) -> None:
         self._households.words[_WORDS * household + _LINK] = link
@@ -148,46 +198,132 @@ class Classifier:
         if (noted := words.tobytes()).strip(b"\0"):
             words[:] = memoryview(bytes(len(noted))).cast("Q")
             for packed in {noted[at : at + 16] for at in range(0, len(noted), 16)} - {bytes(16)}:
-                yield IPv6Address(packed).ipv4_mapped or IPv6Address(packed)
+                yield _address(packed)
 
-    def picking_program(self, direction: Direction, queue_device: int | None) -> Program:
+    def picking_program(self, direction: Direction, queue_device: int | None, frame_bytes: int = 0) -> Program:
         """It matches the packets that are to pass through the device with that index. With none, it only counts them.
 
-        On the way down they meet it again as they leave that device, and Linux then skips the filter's action.
+        That device's queue drops a frame of over `frame_bytes`, so a longer one is policed instead.
+        On the way down packets meet it again as they leave that device, and Linux then skips the filter's action.
         """
         comes_twice = direction is Direction.DOWN and queue_device is not None
-        counting = self._count_crossing(direction)
+        # A packet is counted as it crosses the mesh interface. Meanwhile `HOUSEHOLD` holds the program's result.
+        endings: Program = [compute(HOUSEHOLD, "=", 0)]
+        if queue_device:
+            counted_later: Program = [compute(R0, "=", -1), EXIT] if comes_twice else []
+            endings += [jump("crossing"), "matched", *counted_later, "queued", compute(HOUSEHOLD, "=", -1)]
         return [
             compute(PACKET, "=", R1),
             *_read_headers(direction),
-            *_pass_probes(direction),
-            *look_up(self._prefixes.fd, _KEY, "pass"),
-            load(HOUSEHOLD, 4, R0, 0),
-            jump_if(HOUSEHOLD, "==", STRANGER, "stranger"),
-            store(4, STACK, _INDEX, HOUSEHOLD),
-            *look_up(self._households.fd, _INDEX, "pass"),
-            compute(RECORD, "=", R0),
+            *self._pass_probes(direction),
+            *self._find_household(),
             *self._choose_class(direction),
             *(
-                [load(R1, 4, PACKET, SkBuff.ARRIVED_BY), jump_if(R1, "==", queue_device or 0, "crossing")]
+                [load(R1, 4, PACKET, SkBuff.ARRIVED_BY), jump_if(R1, "==", queue_device or 0, "queued")]
                 if comes_twice
                 else []
             ),
-            *(self._note_meeting() if direction is Direction.DOWN else []),
+            *self._note_large_packet(direction),
             *self._check_lease(),
             *_count_offer(direction),
-            *([store(4, PACKET, SkBuff.TC_INDEX, R2)] if queue_device else []),
-            *([jump("match")] if comes_twice else []),
+            *(self._queue_or_police(direction, frame_bytes) if queue_device else []),
+            *endings,
             "crossing",
-            *counting,
-            "match",
-            compute(R0, "=", -1 if queue_device else 0),
+            *self._count_crossing(direction),
+            "counted",
+            compute(R0, "=", HOUSEHOLD),
             EXIT,
-            "stranger",
-            *self._note_stranger(),
             "pass",
             compute(R0, "=", 0),
             EXIT,
+        ]
+
+    def _find_household(self) -> Program:
+        """A stranger that has a plan goes on with the record of the number 0, which has no classes."""
+        return [
+            *look_up(self._prefixes.fd, _KEY, "pass"),
+            load(HOUSEHOLD, 4, R0, 0),
+            compute(R1, "=", HOUSEHOLD),
+            compute(R1, ">>", _NUMBER_BITS),
+            store(4, STACK, _PLAN, R1),
+            compute(HOUSEHOLD, "&", 2**_NUMBER_BITS - 1),
+            jump_if(HOUSEHOLD, "!=", STRANGER, "found"),
+            *self._note_stranger(),
+            load(R1, 4, STACK, _PLAN),
+            jump_if(R1, "==", NO_PLAN, "pass"),
+            "found",
+            store(4, STACK, _INDEX, HOUSEHOLD),
+            *look_up(self._households.fd, _INDEX, "pass"),
+            compute(RECORD, "=", R0),
+        ]
+
+    def _queue_or_police(self, direction: Direction, frame_bytes: int) -> Program:
+        """It expects the packet's class in `R2`. It jumps to "matched" unless the packet is to pass with no queue."""
+        return [
+            store(4, PACKET, SkBuff.TC_INDEX, R2),
+            load(R1, 4, PACKET, SkBuff.SEGMENT_BYTES),
+            jump_if(R1, "!=", 0, "offloaded"),
+            load(R1, 4, PACKET, SkBuff.LENGTH),
+            jump("sized"),
+            "offloaded",
+            compute(R1, "+", FRAMING_BYTES),
+            "sized",
+            jump_if(R1, ">", frame_bytes, "no class"),
+            jump_if(CLASS, "==", Part.WHOLE.value, "matched"),
+            load(R1, 8, RECORD, 8 * (_CLASSES + direction)),
+            compute(R1, ">>", CLASS),
+            compute(R1, "&", 1),
+            jump_if(R1, "!=", 0, "matched"),
+            "no class",
+            jump_if(CLASS, "==", Part.WHOLE.value, "within its plan"),
+            *self._police(direction, "within its plan"),
+            compute(R1, "=", DROP_CLASS),
+            store(4, PACKET, SkBuff.TC_INDEX, R1),
+            jump("matched"),
+            "within its plan",
+        ]
+
+    def _police(self, direction: Direction, label: str) -> Program:
+        """A token bucket, kept as the time until which the plan's rate has been spent. It jumps if the packet fits."""
+        return [
+            *look_up(self._plans.fd, _PLAN, label),
+            load(R1, 8, R0, 8 * (_COST + direction)),
+            jump_if(R1, "==", 0, label),
+            load(R2, 4, PACKET, SkBuff.LENGTH),
+            compute(R1, "*", R2),
+            compute(R1, ">>", _COST_BITS),
+            load(R2, 8, STACK, _NOW_NS),
+            load(R3, 8, R0, 8 * (_PAID_UNTIL_NS + direction)),
+            jump_if(R3, ">=", R2, "in debt"),
+            compute(R3, "=", R2),
+            "in debt",
+            compute(R2, "+", POLICED_BURST_NS),
+            jump_if(CLASS, "!=", Part.CALLS.value, "has its burst"),
+            compute(R2, "+", POLICED_BURST_NS),
+            "has its burst",
+            jump_if(R3, ">", R2, "over its plan"),
+            compute(R3, "+", R1),
+            store(8, R0, 8 * (_PAID_UNTIL_NS + direction), R3),
+            jump(label),
+            "over its plan",
+        ]
+
+    def _pass_probes(self, direction: Direction) -> Program:
+        """A probe or a train must wait only in the radios. It comes from this machine, and its answer goes to it."""
+        is_ours = [load(R1, 8, PACKET, SkBuff.SOCKET), jump_if(R1, "==", 0, "no probe")]
+        is_for_us = [
+            load(R1, 4, PACKET, SkBuff.LENGTH),
+            jump_if(R1, ">", SMALL_BYTES, "no probe"),
+            *look_up(self._own.trie.fd, _FAR_KEY, "no probe"),
+        ]
+        return [
+            load(R1, 4, STACK, _TRANSPORT),
+            jump_if(R1, "==", socket.IPPROTO_ICMP, "icmp"),
+            jump_if(R1, "!=", socket.IPPROTO_ICMPV6, "no probe"),
+            "icmp",
+            *(is_ours if direction is Direction.DOWN else is_for_us),
+            jump("pass"),
+            "no probe",
         ]
 
     def _choose_class(self, direction: Direction) -> Program:
@@ -213,38 +349,34 @@ class Classifier:
         ]
 
     def _if_marked(self, label: str) -> Program:
-        """The gate hears of a new stream up to a second late. So now and then, any mark counts for a moment."""
+        """Ordinary programs use these marks too, so one counts only once the relay has named its destination."""
         return [
             load(R1, 4, STACK, _MARK),
             *(jump_if(R1, "==", mark, "marked") for mark in (*MARKS, *DEMOTED_MARKS.values())),
             jump("ungranted"),
             "marked",
-            *_read_far_end(Direction.UP),
-            *look_up(self._destinations.fd, _KEY, "unexpected"),
+            *look_up(self._destinations.trie.fd, _FAR_KEY, "unexpected"),
             jump(label),
             "unexpected",
             call(Helper.MONOTONIC_NS),
-            compute(R0, ">>", _TICK_BITS),
-            store(8, STACK, _HEADER, R0),
-            *look_up(self._graces.fd, _INDEX, "ungranted"),
-            load(R1, 8, STACK, _HEADER),
-            load(R2, 8, R0, 0),  # the tick in which its last grace began
-            compute(R2, "+", _GRACE_TICKS),
-            jump_if(R1, "<", R2, label),
-            compute(R2, "+", _TICKS_BETWEEN_GRACES),
-            jump_if(R1, "<", R2, "ungranted"),
-            store(8, R0, 0, R1),
-            jump(label),
+            load(R1, 8, RECORD, 8 * _MARKED_AT_NS),
+            store(8, RECORD, 8 * _MARKED_AT_NS, R0),
+            compute(R1, "+", NEW_MARK_NS),
+            jump_if(R0, "<", R1, "ungranted"),
+            store(4, STACK, _INDEX, 0),
+            *look_up(self._state.fd, _INDEX, "ungranted"),
+            store(8, R0, 8 * _HAS_NEW_MARK, 1),
         ]
 
     def _check_lease(self) -> Program:
+        """It leaves the time in `R0`, and on the stack."""
         return [
-            store(4, STACK, _INDEX, 0),
-            *look_up(self._lease.fd, _INDEX, "pass"),
-            load(R1, 8, R0, 0),
-            store(8, STACK, _HEADER, R1),
             call(Helper.MONOTONIC_NS),
-            load(R1, 8, STACK, _HEADER),
+            store(8, STACK, _NOW_NS, R0),
+            store(4, STACK, _INDEX, 0),
+            *look_up(self._state.fd, _INDEX, "pass"),
+            load(R1, 8, R0, 8 * _LEASE_ENDS_NS),
+            load(R0, 8, STACK, _NOW_NS),
             jump_if(R0, ">", R1, "pass"),
         ]
 
@@ -253,29 +385,37 @@ class Classifier:
         return [
             load(R1, 8, RECORD, 8 * _LINK),
             store(4, STACK, _INDEX, R1),
-            *look_up(self._links.fd, _INDEX, "match"),
+            *look_up(self._links.fd, _INDEX, "counted"),
             load(R1, 4, PACKET, SkBuff.LENGTH),
             jump_if(CLASS, "==", Part.WHOLE.value, "stream crosses"),
             add_atomically(RECORD, first + 16, R1),
             jump_if(CLASS, "==", Part.CALLS.value, "call crosses"),
             add_atomically(R0, first, R1),
-            jump("match"),
+            jump("counted"),
             "call crosses",
             add_atomically(R0, first + 8, R1),
-            jump("match"),
+            jump("counted"),
             "stream crosses",
             add_atomically(R0, first + 16, R1),
         ]
 
-    def _note_meeting(self) -> Program:
-        return [
-            load(R1, 4, PACKET, SkBuff.LENGTH),
-            jump_if(R1, "<=", SMALL_BYTES, "meeting noted"),
-            *_read_far_end(Direction.DOWN),
-            *look_up(self._sources.fd, _KEY, "meeting noted"),
+    def _note_large_packet(self, direction: Direction) -> Program:
+        """Notes the household's address, and any booked meeting that has sent the packet."""
+        meeting = [
+            *look_up(self._sources.fd, _FAR_KEY, "noted"),
             load(R1, 4, R0, 0),
             store(8, RECORD, 8 * _MEETING, R1),
-            "meeting noted",
+        ]
+        return [
+            load(R1, 4, PACKET, SkBuff.LENGTH),
+            jump_if(R1, "<=", SMALL_BYTES, "noted"),
+            *(
+                each
+                for at in (0, 8)
+                for each in (load(R1, 8, STACK, _ADDRESS + at), store(8, RECORD, 8 * _IN_USE + at, R1))
+            ),
+            *(meeting if direction is Direction.DOWN else []),
+            "noted",
         ]
 
     def _note_stranger(self) -> Program:
@@ -283,13 +423,27 @@ class Classifier:
         words = [_ADDRESS + 4 * place for place in range(4)]
         return [
             load(R1, 4, PACKET, SkBuff.LENGTH),
-            jump_if(R1, "<=", SMALL_BYTES, "pass"),
+            jump_if(R1, "<=", SMALL_BYTES, "stranger noted"),
             compute(R2, "=", 0),
             *(each for at in range(16) for each in (load(R1, 1, STACK, _ADDRESS + at), compute(R2, "^", R1))),
             store(4, STACK, _INDEX, R2),
-            *look_up(self._strangers.fd, _INDEX, "pass"),
+            *look_up(self._strangers.fd, _INDEX, "stranger noted"),
             *(each for at in words for each in (load(R1, 4, STACK, at), store(4, R0, at - _ADDRESS, R1))),
+            "stranger noted",
         ]
+
+
+class _PrefixSet:
+    def __init__(self) -> None:
+        self.trie = ebpf.PrefixTrie(MAX_PREFIXES)
+        self._members: Set[str] = set()
+
+    def become(self, prefixes: Set[str]) -> None:
+        for prefix in self._members - prefixes:
+            self.trie.remove(*_key(prefix))
+        for prefix in prefixes - self._members:
+            self.trie.put(*_key(prefix), 1)
+        self._members = prefixes
 
 
 def sorting_program() -> Program:
@@ -298,46 +452,20 @@ def sorting_program() -> Program:
 
 
 def _read_headers(direction: Direction) -> Program:
-    """Puts the household's end of the packet in the key, with its transport protocol, ports and DSCP beside it."""
-    to_v4, to_v6 = (16, 24) if direction is Direction.DOWN else (12, 8)
+    """Puts the household's end of the packet in one key and its far end in another, with its transport and DSCP."""
+    source, destination = (_FAR_ADDRESS, _ADDRESS) if direction is Direction.DOWN else (_ADDRESS, _FAR_ADDRESS)
 
-    def version(address: Program, transport_at: int, ports_at: int) -> Program:
-        return [*address, *copy(1, _HEADER + transport_at, _TRANSPORT), *copy(4, _HEADER + ports_at, _PORTS)]
+    def transport(protocol_at: int, ports_at: int) -> Program:
+        return [*copy(1, _HEADER + protocol_at, _TRANSPORT), *copy(4, _HEADER + ports_at, _PORTS)]
 
-    ipv4 = version(copy_ipv4_address(_HEADER + to_v4, _ADDRESS), 9, 20)
-    ipv6 = version(copy_ipv6_address(_HEADER + to_v6, _ADDRESS), 6, 40)
+    ipv4 = [*copy_ipv4_address(_HEADER + 12, source), *copy_ipv4_address(_HEADER + 16, destination), *transport(9, 20)]
+    ipv6 = [*copy_ipv6_address(_HEADER + 8, source), *copy_ipv6_address(_HEADER + 24, destination), *transport(6, 40)]
     return [
-        *(store(8, STACK, at, 0) for at in range(_KEY - 4, 0, 8)),  # The verifier wants all of it written first.
+        *(store(8, STACK, at, 0) for at in range(_FAR_KEY - 4, 0, 8)),  # The verifier wants all of it written first.
         store(4, STACK, _KEY, 128),
+        store(4, STACK, _FAR_KEY, 128),
         *read_header(PACKET, _HEADER, R2, ipv4, ipv6),
         store(4, STACK, _MARK, R2),
-    ]
-
-
-def _read_far_end(direction: Direction) -> Program:
-    """Puts the packet's other address in the key, in place of the household's."""
-    at_v4, at_v6 = (12, 8) if direction is Direction.DOWN else (16, 24)
-    return [
-        load(R1, 4, PACKET, SkBuff.PROTOCOL),
-        jump_if(R1, "==", IPV6, "far ipv6"),
-        *copy_ipv4_address(_HEADER + at_v4, _ADDRESS),
-        jump("far end read"),
-        "far ipv6",
-        *copy_ipv6_address(_HEADER + at_v6, _ADDRESS),
-        "far end read",
-    ]
-
-
-def _pass_probes(direction: Direction) -> Program:
-    """A probe or a train must wait only in the radios. On the way down, only this machine's own can pass for one."""
-    is_ours = [load(R1, 8, PACKET, SkBuff.SOCKET), jump_if(R1, "==", 0, "no probe")]
-    is_small = [load(R1, 4, PACKET, SkBuff.LENGTH), jump_if(R1, ">", SMALL_BYTES, "no probe")]
-    return [
-        *(is_ours if direction is Direction.DOWN else is_small),
-        load(R1, 4, STACK, _TRANSPORT),
-        jump_if(R1, "==", socket.IPPROTO_ICMP, "pass"),
-        jump_if(R1, "==", socket.IPPROTO_ICMPV6, "pass"),
-        "no probe",
     ]
 
 
@@ -395,6 +523,10 @@ def _if_more_of_the_same() -> Program:
         jump_if(R0, "<", R2, "household offered"),
         "pause",
     ]
+
+
+def _address(packed: bytes) -> Address:
+    return IPv6Address(packed).ipv4_mapped or IPv6Address(packed)
 
 
 def _key(prefix: str) -> tuple[bytes, int]:

@@ -1,7 +1,7 @@
 """The parts of the gate's tree: links, the households on them, and those households' own radios."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple, TypeAlias
 
@@ -79,10 +79,9 @@ class Link:
     def is_in_use(self) -> bool:
         return bool(self.households) or any(each.is_in_use for each in self.children.values())
 
-    @property
-    def entrance(self) -> "Link | None":
-        """The last link that is known from the routes, before the stated ones or the unknown rest of the way."""
-        return next((each for each in self.way() if each is not self and not each.hop.is_stated), None)
+    def may_carry(self, way: Container[str]) -> bool:
+        """Whether a household may be behind it, given the names of the links that its route and the files put it on."""
+        return all(each.hop.name in way for each in self.way() if not each.hop.is_stated)
 
     def way(self) -> Iterator["Link"]:
         """From this one back to the gate."""

@@ -6,6 +6,7 @@ MAJOR = 0xAFA  # the handle of the gate's HTB. No packet's priority names it, so
 LINKS = range(1, 0x1800)
 HOUSEHOLDS = range(1, 0x4001)
 FIRST_HOUSEHOLD_CLASS = 2 * LINKS.stop
+DROP_CLASS = FIRST_HOUSEHOLD_CLASS  # Its queue has no room. No household has the number 0
 
 
 class Direction(IntEnum):

@@ -13,13 +13,13 @@ from collections.abc import Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
-from airfare.gate.classifier import Classifier, sorting_program
-from airfare.gate.numbers import MAJOR, Direction
+from airfare.gate.classifier import FRAMING_BYTES, Classifier, sorting_program
+from airfare.gate.numbers import DROP_CLASS, MAJOR, Direction
 from airfare.radio.linux import ebpf
 from airfare.radio.linux.datapath import htb
 from airfare.radio.linux.datapath.channel import Channel
 from airfare.radio.linux.datapath.detour import Detour, add_ifb, entrance_of, index_of, is_up, remove_device
-from airfare.radio.linux.datapath.htb import FairQueue, Hook, HtbClass, Requests
+from airfare.radio.linux.datapath.htb import FairQueue, Fifo, Hook, HtbClass, Requests
 from airfare.radio.linux.datapath.queue import TRIAL_CLASS, hooks_kind
 from airfare.radio.linux.datapath.tracked import Tracked
 from airfare.radio.linux.datapath.tree import HeldTree
@@ -28,9 +28,10 @@ from airfare.radio.linux.netlink import Request
 
 log = logging.getLogger(__name__)
 
-FRAMING_BYTES = 128  # more than any link adds to a packet
+USUAL_MTU = 1500  # An MTU limits only what is sent, so a tunnel's far end may send this much whatever ours is.
 _GET_FLAGS, _FLAGS, _UP = 0x8913, struct.Struct("=16sH22x"), 1  # See netdevice(7).
 _HOOKS = (Hook.OUTWARD,), (Hook.INWARD, Hook.BEFORE_SQM)  # by direction
+_IDLE_CLASS = HtbClass(htb.TOP, 1, 1, 1, 1, 0, 1514)
 
 
 class RelayNotReadyError(OSError):
@@ -131,8 +132,8 @@ class Queue:
         await add_ifb(self._channel, self.device)
         sorting = ebpf.load_classifier(sorting_program())
         try:
-            frame_bytes = max((each.mtu for each in places), default=1500) + FRAMING_BYTES
-            await self._send([*ours.add_root_that_splits(frame_bytes), ours.classify_by_ebpf(sorting)])
+            await self._send([*ours.add_root_that_splits(_frame_bytes(places)), ours.classify_by_ebpf(sorting)])
+            await self._send([ours.set_class(DROP_CLASS, _IDLE_CLASS), ours.set_leaf(DROP_CLASS, Fifo(0))])
         finally:
             os.close(sorting)
         held = HeldTree(ours, has_fq_codel=await self._has_fq_codel())
@@ -142,7 +143,9 @@ class Queue:
         self._held = held
 
     async def _pick_out(self, places: list[_Place], to_index: int | None) -> None:
-        picking = ebpf.load_classifier(self._classifier.picking_program(self._direction, to_index))
+        picking = ebpf.load_classifier(
+            self._classifier.picking_program(self._direction, to_index, _frame_bytes(places))
+        )
         try:
             for place in places:
                 theirs = Requests(place.device)
@@ -154,7 +157,7 @@ class Queue:
         self._places = places
 
     async def _has_fq_codel(self) -> bool:
-        await self._send([self._requests.set_class(TRIAL_CLASS, HtbClass(htb.TOP, 1, 1, 1, 1, 0, 1514))])
+        await self._send([self._requests.set_class(TRIAL_CLASS, _IDLE_CLASS)])
         try:
             await self._send([self._requests.set_leaf(TRIAL_CLASS, FairQueue(1, 1))])
         except OSError:
@@ -185,3 +188,8 @@ class Tap(Queue):
 
     async def _build(self, places: list[_Place]) -> None:
         await self._pick_out(places, None)
+
+
+def _frame_bytes(places: list[_Place]) -> int:
+    """The longest frame that the TBF takes."""
+    return max([USUAL_MTU, *(each.mtu for each in places)]) + FRAMING_BYTES

@@ -1,49 +1,66 @@
 """Knows who the households are, and keeps the tree and the classifier's prefixes true to that.
 
-Listed households are in the tree from the start, since idle ones answer probes too. Any other joins it once the
-classifier has noted its traffic, and leaves it when it has long been idle.
+Every listed prefix is in the classifier with its plan, whatever is known of its route. The tree only adds the shares.
+Listed households whose routes lead into the mesh are in the tree from the start, since idle ones answer probes too. Any
+other joins it once the classifier has noted its traffic, and leaves it when it has long been idle.
 """
 
 import math
-from collections import OrderedDict, deque
+from collections import Counter, OrderedDict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import dataclass
+from heapq import nsmallest
+from ipaddress import ip_network
 from itertools import islice
-from typing import NamedTuple, Protocol
+from typing import Protocol
 
-from airfare.gate.classifier import STRANGER
-from airfare.gate.nodes import Hop, Household
+from airfare.gate.classifier import NO_PLAN, STRANGER
+from airfare.gate.nodes import HEADERS, Household
+from airfare.gate.numbers import DIRECTIONS, HOUSEHOLDS, Direction
 from airfare.gate.settings import OTHERS, GateSettings
 from airfare.gate.tree import Tree
-from airfare.gate.ways import address_in
+from airfare.gate.ways import Entrances, Key, Route, address_in, own_addresses_in
 from airfare.model.households import Households, ListedHousehold
 from airfare.radio.linux.kernel import Address
 
-ROUTED_AT_ONCE, NEW_AT_ONCE = 128, 100  # households whose routes are looked up in one step, and added in one tick
-STRANGERS_AT_ONCE = 100  # in one tick
+# In one step, so many households' routes are looked up: of all in turn, of the busy ones, and of those after a change.
+ROUTED_AT_ONCE, BUSY_ROUTED_AT_ONCE, REROUTED_AT_ONCE = 96, 32, 512
+NEW_AT_ONCE = STRANGERS_AT_ONCE = 100  # households that are placed, and strangers that are taken in, in one tick
+PREFIXES_AT_ONCE = 1000  # that are written in one tick
+PREFIXES_TRIED = 4  # of a household's first, besides the one that it uses
 MOST_KNOWN = 15_000  # The other numbers are for households that have gone, until their classes have drained.
 FORGET_S = 600.0  # after which an idle household that is not listed loses its classes
-
-Key = tuple[str, ...]
-"""A household's prefixes."""
+UNROUTED_S = 10.0  # for which an idle household stays in the tree with no known route
+RETRY_S = 0.5  # between attempts to place a household that has traffic
+SWITCH_S = 2.0  # for which a household must have used only its other prefixes, before it is placed by one of those
 
 
 class Prefixes(Protocol):
-    def put(self, prefix: str, household: int) -> None: ...
+    def put(self, prefix: str, household: int, plan: int) -> None: ...
 
     def remove(self, prefix: str) -> None: ...
 
+    def set_plan(self, plan: int, kbps: Sequence[float]) -> None: ...
+
+    def clear(self, household: int) -> None: ...
+
     def move(self, household: int, link: int) -> None: ...
 
+    def note_classes(self, household: int, direction: Direction, *, has_bulk: bool, has_calls: bool) -> None: ...
 
-class Route(NamedTuple):
-    address: Address  # of the household, which is probed
-    way: Sequence[Hop]
+    def take_address_in_use(self, household: int) -> Address | None: ...
 
 
-class _Known(NamedTuple):
+@dataclass(slots=True)
+class _Known:
     household: ListedHousehold
     since: float
+    in_use: Address | None = None  # an address in the prefix that carries its traffic
+    strayed_at: float = math.inf  # since when its traffic has been seen only in other prefixes
+    seen_at: float = -math.inf  # when the classifier last noted it as a stranger
+    routed_at: float = -math.inf
+    interface: str | None = None  # by which it is reached, if the settings name it
 
 
 class Roster:
@@ -52,7 +69,7 @@ class Roster:
         settings: GateSettings,
         tree: Tree,
         prefixes: Prefixes,
-        route_to: Callable[[ListedHousehold], Route | None],
+        route_to: Callable[[ListedHousehold, Address], Route],
         *,
         is_lazy: bool = False,
     ) -> None:
@@ -61,12 +78,17 @@ class Roster:
         self._is_lazy, self._listed = is_lazy, Households()
         self._known: dict[Key, _Known] = {}  # with those whose routes do not lead into the mesh
         self._unlisted: OrderedDict[Key, None] = OrderedDict()  # of those, in line to give way to newcomers
-        self._unplaced: deque[Key] = deque()
+        self._unplaced: OrderedDict[Key, None] = OrderedDict()
         self._unchecked: list[Key] = []
-        self._awaited: set[str] = set()  # the prefixes in which the classifier notes strangers
-        self._unwritten: list[str] = []  # prefixes that have joined or left those
+        self._plans: dict[Key, int] = {}  # the numbers of the listed households' plans
+        self._free_plans = list(HOUSEHOLDS)
+        self._entrances = Entrances()
+        self._named_on: Counter[str | None] = Counter()  # by interface, the households that the settings name
+        pools = *settings.households, *OTHERS.households
+        self._pools = {half.prefix for pool in pools if not pool.uploads_to for half in pool.halves}
+        self._unwritten = list(self._pools)  # prefixes whose entries in the classifier may be out of date
         self._moved: list[Household] = []  # whose packets still go to their old classes
-        self._await_strangers()
+        self._rerouted_at = -math.inf
 
     @property
     def is_busy(self) -> bool:
@@ -75,52 +97,72 @@ class Roster:
     def list_households(self, now: float, households: Households) -> None:
         """A household whose prefixes stay the same keeps its queues, and loses no packet."""
         before, self._listed = self._listed, households
+        listed = {each.prefixes: each for each in households.listed}
+        self._number_plans(listed)
+        for key in listed.keys() ^ {each.prefixes for each in before.listed}:
+            self._unwritten += key
         if households.tree.links != before.tree.links:
             self.place_again()
-        listed = {each.prefixes: each for each in households.listed}
         for key in self._known.keys() - listed.keys():
             if key not in self._unlisted or address_in(key[0]) in households:
                 self._forget(key)
         for key, household in listed.items():
             if self._known[key].household != household if key in self._known else not self._is_lazy:
                 self._know(now, household)
-        self._await_strangers()
 
     def place_again(self, keys: Iterable[Key] | None = None) -> None:
         """For these households, or all, whose ways may have changed."""
-        self._unplaced.extend(self._known if keys is None else keys)
+        for key in self._known if keys is None else keys:
+            self._unplaced[key] = None
+            if self._tree.households.get(key) in self._tree.busy:
+                self._unplaced.move_to_end(key, last=False)
 
     def welcome(self, now: float, strangers: Iterable[Address]) -> None:
         """A flood of forged addresses is taken in slowly, and takes only the places of idle households."""
-        newcomers = (each for each in map(self._household_at, strangers) if each and each.prefixes not in self._known)
-        for household in islice(newcomers, STRANGERS_AT_ONCE):
-            if len(self._known) < MOST_KNOWN or self._forget_an_idle_one():
+        for prefix in [self._unwritten.pop() for _ in self._unwritten[:PREFIXES_AT_ONCE]]:
+            self._write(prefix)
+        seen = ((address, each) for address in strangers if (each := self._household_at(address)))
+        newcomers = ((address, each) for address, each in seen if self._is_a_newcomer(now, each.prefixes))
+        for address, household in islice(newcomers, STRANGERS_AT_ONCE):
+            if (key := household.prefixes) not in self._known:
+                if len(self._known) >= MOST_KNOWN and not self._forget_an_idle_one():
+                    continue
                 self._know(now, household)
+            self._known[key].in_use, self._known[key].seen_at = address, now
+            self._unplaced[key] = None
+            self._unplaced.move_to_end(key, last=False)
         for _ in range(min(len(self._unplaced), NEW_AT_ONCE)):
-            self._place(self._unplaced.popleft())
-        for prefix in [self._unwritten.pop() for _ in self._unwritten[:NEW_AT_ONCE]]:
-            if not self._has_classes(prefix):
-                self._release(prefix)
+            self._place(now, self._unplaced.popitem(last=False)[0])
 
     @contextmanager
     def writing(self) -> Iterator[None]:
-        """Around each writing of the classes. A household that has moved would be unshaped until its new ones exist."""
+        """Around each writing of the classes. The classifier sends no packet to a class before the kernel has it."""
         moved, self._moved = self._moved, []
+        classed = [(each, each.number, each.has_bulk_class, each.has_calls_class) for each in self._tree.newly_classed]
+        self._tree.newly_classed.clear()
         yield
+        for share, number, has_bulk, has_calls in classed:
+            self._prefixes.note_classes(
+                number, Direction(share.group.is_upward), has_bulk=has_bulk, has_calls=has_calls
+            )
         for household in moved:
             if self._tree.households.get(household.listed.prefixes) is household:
                 self._direct(household)
 
-    def check_routes(self, now: float) -> None:
-        """Of some of the households, in turn."""
+    def check_routes(self, now: float, *, have_changed: bool = False) -> None:
+        """Of some of the households, in turn. The kernel does not announce every change."""
+        self._rerouted_at = now if have_changed else self._rerouted_at
+        busy = (self._known[each.listed.prefixes] for each in self._tree.busy)
+        for place, known in enumerate(nsmallest(REROUTED_AT_ONCE, busy, key=lambda each: each.routed_at)):
+            if place < BUSY_ROUTED_AT_ONCE or known.routed_at < self._rerouted_at:
+                self._follow_traffic(now, known)
+                self._place(now, known.household.prefixes)
         self._unchecked = self._unchecked or list(self._known)
         for key in [self._unchecked.pop() for _ in self._unchecked[:ROUTED_AT_ONCE]]:
-            placed = self._tree.households.get(key)
-            busy_at = placed.busy_at if placed else -math.inf
-            if key in self._unlisted and now > max(self._known[key].since, busy_at) + FORGET_S:
+            if key in self._unlisted and now > max(self._known[key].since, self._busy_at(key)) + FORGET_S:
                 self._forget(key)
-            else:
-                self._place(key)
+            elif key in self._known and self._known[key].routed_at < now:
+                self._place(now, key)
 
     def placed_at(self, address: Address) -> Household | None:
         listed = self._household_at(address)
@@ -129,44 +171,113 @@ class Roster:
     def _household_at(self, address: Address) -> ListedHousehold | None:
         return self._listed.at(address) or self._settings.household_at(address) or OTHERS.household_at(address)
 
+    def _number_plans(self, listed: dict[Key, ListedHousehold]) -> None:
+        for key in self._plans.keys() - listed.keys():
+            self._free_plans.insert(0, self._plans.pop(key))  # Its prefixes have it until they are written again.
+        for key, household in listed.items():
+            if key not in self._plans:
+                self._plans[key] = self._free_plans.pop()
+            ceilings_kbps = (household.ceiling(uploads=bool(direction)) for direction in DIRECTIONS)
+            self._prefixes.set_plan(self._plans[key], [HEADERS * (kbps or math.inf) for kbps in ceilings_kbps])
+
+    def _is_a_newcomer(self, now: float, key: Key) -> bool:
+        """One that could not be placed is tried again for as long as it has traffic."""
+        return key not in self._tree.households and (key not in self._known or now > self._known[key].seen_at + RETRY_S)
+
     def _know(self, now: float, household: ListedHousehold) -> None:
         key = household.prefixes
-        self._known[key] = _Known(household, now)
-        self._unplaced.append(key)
-        if key[0] in self._listed.by_prefix:
+        self._known.setdefault(key, _Known(household, now)).household = household
+        self.place_again([key])
+        if key in self._plans:
             self._unlisted.pop(key, None)
         else:
             self._unlisted[key] = None
 
-    def _place(self, key: Key) -> None:
-        """A household whose route does not lead into the mesh is left alone until it does."""
+    def _busy_at(self, key: Key) -> float:
+        placed = self._tree.households.get(key)
+        return max(self._known[key].seen_at, placed.busy_at if placed else -math.inf)
+
+    def _follow_traffic(self, now: float, known: _Known) -> None:
+        """Its prefixes share one plan, and so one class. That class is on the route of the prefix that is in use."""
+        key = known.household.prefixes
+        address = self._prefixes.take_address_in_use(self._tree.households[key].number)
+        if address is None or (prefix := self._prefix_of(key, address)) is None:
+            return
+        is_elsewhere = known.in_use is not None and prefix != self._prefix_of(key, known.in_use)
+        known.strayed_at = min(known.strayed_at, now) if is_elsewhere else math.inf
+        if not is_elsewhere or now >= known.strayed_at + SWITCH_S:
+            known.in_use, known.strayed_at = address, math.inf
+
+    def _prefix_of(self, key: Key, address: Address) -> str | None:
+        if key in self._plans:
+            prefix = self._listed.prefix_at(address)
+            return prefix if prefix in key else None
+        return next((each for each in key if address in ip_network(each)), None)
+
+    def _route(self, known: _Known) -> Route:
+        """An IPv6 route names its router by another address, so a household's IPv4 route stands for it where it can."""
+        household, key = known.household, known.household.prefixes
+
+        def route_to(prefix: str, *others: Address) -> Route:
+            routes = (self._route_to(household, each) for each in (*own_addresses_in(prefix, self._listed), *others))
+            first = next(routes)
+            return first if first.is_known else next((each for each in routes if each.is_known), first)
+
+        usual = (each for each in map(route_to, key[:PREFIXES_TRIED]) if each.is_known)
+        if known.in_use is None or (prefix := self._prefix_of(key, known.in_use)) is None:
+            return next(usual, None) or route_to(key[0])
+        used = route_to(prefix, known.in_use)
+        if prefix == key[0] or (used.is_known and used.address.version == 4) or (other := next(usual, None)) is None:
+            return used
+        is_alike = used.way[0].name == other.way[0].name and (
+            not used.way[-1].is_stated or used.way[-1] == other.way[-1]
+        )
+        return other if used.is_known and other.address.version == 4 and is_alike else used
+
+    def _place(self, now: float, key: Key) -> None:
+        """Traffic on a mesh interface shows that a household is behind it, even if no route does."""
         if (known := self._known.get(key)) is None:
             return
-        if (route := self._route_to(known.household)) is None or self._is_out_of_place(key, route):
+        known.routed_at, route = now, self._route(known)
+        is_named = key not in self._unlisted or self._settings.household_at(route.address) is not None
+        if is_named:
+            belongs = route.is_known or now < self._busy_at(key) + UNROUTED_S
+        else:  # It is shaped only where it competes with households that the settings name.
+            belongs = route.is_known and self._named_on[route.way[0].name] > 0
+        if not belongs:
             self._remove(key)
             return
+        self._note_interface(known, route.way[0].name if is_named else None)
+        way, moved = self._entrances.join(key, route)
+        self.place_again(each for each in moved if each != key)
         number = self._tree.households[key].number if key in self._tree.households else None
-        if placed := self._tree.place(known.household, *route):
+        if placed := self._tree.place(known.household, route.address, way):
+            if not route.carries_probes or placed.witness.mute_until == math.inf:
+                placed.witness.mute_until = -math.inf if route.carries_probes else math.inf
+            if placed.number != number:
+                self._prefixes.clear(placed.number)
             self._prefixes.move(placed.number, placed.link.number)
             if number is None:
                 self._direct(placed)
             elif placed.number != number:
                 self._moved.append(placed)
 
+    def _note_interface(self, known: _Known, interface: str | None) -> None:
+        self._named_on[known.interface] -= 1
+        self._named_on[interface] += 1
+        known.interface = interface
+
     def _direct(self, household: Household) -> None:
         for prefix in household.listed.prefixes:
-            self._prefixes.put(prefix, household.number)
-
-    def _is_out_of_place(self, key: Key, route: Route) -> bool:
-        """An address that the settings do not name is shaped only where it competes with households that they do."""
-        is_named = key not in self._unlisted or self._settings.household_at(route.address)
-        return not is_named and route.way[0].name not in self._tree.tops
+            self._prefixes.put(prefix, household.number, self._plans.get(household.listed.prefixes, NO_PLAN))
 
     def _remove(self, key: Key) -> None:
+        self._note_interface(self._known[key], None)
+        self.place_again(each for each in self._entrances.leave(key) if each != key)
         if household := self._tree.households.get(key):
-            for prefix in key:
-                self._release(prefix)
             self._tree.remove(household)
+            for prefix in key:
+                self._write(prefix)
 
     def _forget(self, key: Key) -> None:
         self._remove(key)
@@ -181,19 +292,12 @@ class Roster:
             self._unlisted.move_to_end(key)
         return False
 
-    def _await_strangers(self) -> None:
-        pools = *self._settings.households, *OTHERS.households
-        awaited = {half.prefix for pool in pools if not pool.uploads_to for half in pool.halves}
-        awaited.update(self._listed.by_prefix if self._is_lazy else ())
-        self._unwritten += awaited ^ self._awaited
-        self._awaited = awaited
-
-    def _has_classes(self, prefix: str) -> bool:
+    def _write(self, prefix: str) -> None:
+        """Gives the classifier all that is now known of a prefix."""
         household = self._listed.by_prefix.get(prefix) or self._settings.household_at(address_in(prefix))
-        return household is not None and prefix in household.prefixes and household.prefixes in self._tree.households
-
-    def _release(self, prefix: str) -> None:
-        if prefix in self._awaited:
-            self._prefixes.put(prefix, STRANGER)
+        key = household.prefixes if household and prefix in household.prefixes else (prefix,)
+        placed = self._tree.households.get(key)
+        if placed or key in self._plans or prefix in self._pools:
+            self._prefixes.put(prefix, placed.number if placed else STRANGER, self._plans.get(key, NO_PLAN))
         else:
             self._prefixes.remove(prefix)

@@ -311,7 +311,9 @@ def _may_hold(now: float, link: Link, household: Household) -> bool:
     if link in own.way():
         return household.is_stray and link is own
     channels = {each.hop.channel for each in own.way()} - {None}
-    if link.entrance is not own.entrance or channels & {each.hop.channel for each in link.way()}:
+    if not link.may_carry({each.hop.name for each in own.way()}) or channels & {
+        each.hop.channel for each in link.way()
+    }:
         return False
     shares_its_queue = household.is_stray or (_is_probed(now, household) and household.station is None)
     return not shares_its_queue or own in link.way() or _standing(link) > _standing(own)

@@ -25,6 +25,7 @@ from airfare.gate.numbers import DIRECTIONS, HOUSEHOLDS, LINKS, Direction
 from airfare.gate.prices import Curves
 from airfare.gate.shares import EASING_STEPS, Group, Share, add_up_calls, fit_calls, lengthen_modest_turns, reprice
 from airfare.model.households import ListedHousehold
+from airfare.model.tree import MAX_LINKS
 from airfare.radio.linux.datapath.htb import HtbClass
 from airfare.radio.linux.datapath.tracked import Tracked
 from airfare.radio.linux.kernel import Address
@@ -34,6 +35,7 @@ DRAIN_S = 3.0
 # households, classes are added a few at a time: first those that have traffic, and then the busy households' others.
 CLASSED_AT_ONCE, CLASSED_IN_A_WRITE, COMPLETED_IN_A_STEP = 200, 25, 10
 NOTICED_KBPS = 10
+MOST_UNSTATED = len(LINKS) - MAX_LINKS  # links. Beyond that, a household shares only its interface and stated links.
 
 
 class Counters(Protocol):
@@ -67,7 +69,7 @@ class _Unclassed(NamedTuple):
 
 class _Draining(NamedTuple):
     until: float
-    number: int
+    number: int | None  # None if the household has kept it
     link: Link
     terms: list[Terms | None]
 
@@ -82,10 +84,11 @@ class Tree:
         self.witnessed: dict[Witness, Household] = {}
         self.stations: set[Station] = set()
         self.busy: set[Household] = set()
-        self.newly_classed: set[Share] = set()  # The kernel may not have their classes yet.
+        self.newly_classed: set[Share] = set()  # The classifier has yet to be told of their classes.
         self.classes = tuple(Tracked[int, HtbClass]() for _ in Direction)
         self._free_links, self._free_households = list(LINKS), list(HOUSEHOLDS)
-        self._named: dict[str, list[Link]] = {}  # A link that is reached by two routes is in the tree twice.
+        self._named: dict[str, list[Link]] = {}  # A link that has moved is in the tree twice, until it has drained.
+        self._unstated = 0  # links
         self._told: dict[str | Household, Figures] = {}
         self._draining: deque[_Draining] = deque()
         self._unclassed: list[_Unclassed] = []  # The last is the most urgent.
@@ -94,13 +97,19 @@ class Tree:
     def place(self, listed: ListedHousehold, address: Address, way: Sequence[Hop]) -> Household | None:
         """Adds a household, or gives it its present plan and way. Returns None if there is no room for it.
 
-        Its number changes if it moves.
+        Its number changes if it moves with its classes. It stays where it is while there is no room for that.
         """
         known = self.households.get(listed.prefixes)
-        if len(self._free_links) < len(way) or not self._free_households:
-            return known
-        link = (found := self._found_link(listed.prefixes, way)) or self._link_at(way)
+        found = self._found_link(listed.prefixes, way)
+        if known and not (self._free_households and self._has_room_for(way)):
+            link: Link | None = known.link
+        else:
+            link = found or (self._link_at(way) if self._free_households else None)
+        if link is None:
+            return None
         household = known or self._add(listed, address, link)
+        if household.witness.address != address:
+            self._probe_at(household, address)
         household.is_stray = found is not None
         if known and (known.listed, known.link) == (listed, link):
             return known
@@ -118,7 +127,8 @@ class Tree:
         self._told.pop(household, None)
         if household.station:
             self.stations.remove(household.station)
-        self._leave(household)
+        self._leave(household, household.number)
+        self.newly_classed.difference_update(household.shares)
 
     def tell(self, subject: str | Household, figures: Figures | None) -> None:
         """Takes a radio's own figures for the link with that name, or for a household's station.
@@ -293,24 +303,39 @@ class Tree:
         link.households.add(household)
         for share in shares:
             share.has_bulk_class = share.has_calls_class = len(self.households) <= CLASSED_AT_ONCE
+        self.newly_classed.update(shares if _has_classes(household) else ())
         return household
+
+    def _probe_at(self, household: Household, address: Address) -> None:
+        del self.witnessed[household.witness]
+        household.witness = Witness(address)
+        self.witnessed[household.witness] = household
+        if household.station:
+            household.station.panel.seat([household.witness])
 
     def _move(self, household: Household, link: Link) -> None:
         if household.link.hop.name != link.hop.name:
             household.witness.forget_baseline()
-        self._leave(household)
-        household.link, household.number, household.terms = link, heappop(self._free_households), [None, None]
-        household.words = self._counters.household_words(household.number)
+        self._leave(household, household.number if _has_classes(household) else None)
+        household.link, household.terms = link, [None, None]
+        if _has_classes(household):
+            household.number = heappop(self._free_households)
+            household.words = self._counters.household_words(household.number)
+            self.newly_classed.update(household.shares)
         link.households.add(household)
         for share, group in zip(household.shares, link.groups, strict=True):
             share.number, share.group = household.number, group
         for capacity in household.station.capacities if household.station else ():
             capacity.start_counting_again()
 
-    def _leave(self, household: Household) -> None:
+    def _leave(self, household: Household, number: int | None) -> None:
+        """One that has no classes has nothing to drain, and is tidied away at the next step."""
         household.link.households.remove(household)
         household.link.draining += 1
-        self._draining.append(_Draining(self._now + DRAIN_S, household.number, household.link, household.terms))
+        if _has_classes(household):
+            self._draining.append(_Draining(self._now + DRAIN_S, number, household.link, household.terms))
+        else:
+            self._draining.appendleft(_Draining(-math.inf, number, household.link, [None, None]))
 
     def _tidy(self, now: float) -> None:
         for subject in [subject for subject, figures in self._told.items() if now > figures.until]:
@@ -324,33 +349,48 @@ class Tree:
             for classes, terms in zip(self.classes, all_terms, strict=True):
                 for each in household_classes(terms) if terms else ():
                     del classes[each]
-            heappush(self._free_households, number)
+            if number is not None:
+                heappush(self._free_households, number)
             link.draining -= 1
             self._prune(link)
 
     def _found_link(self, key: tuple[str, ...], way: Sequence[Hop]) -> Link | None:
         """It must be on the same route, and the files must still put some other household behind it."""
         if (found := self.found.get(key)) and found.filed_at == way[-1].name:
-            entrance = [hop.name for hop in way[:-1] if not hop.is_stated][-1:]
             for link in self.links_named(found.link):
                 is_filed = any(not home.is_stray for each in link.descendants() for home in each.households)
-                if is_filed and link.entrance and [link.entrance.hop.name] == entrance:
+                if is_filed and link.may_carry([hop.name for hop in way]):
                     return link
         self.found.pop(key, None)
         return None
 
-    def _link_at(self, way: Sequence[Hop], parent: Link | None = None) -> Link:
-        hop, siblings = way[0], parent.children if parent else self.tops
-        link = siblings.get(hop.name)
-        if link is None or link.hop != hop:
-            link = siblings[hop.name] = link or self._new_link(hop, parent)
-            if link.router is None or link.router.address != hop.router:
-                link.router = Witness(hop.router) if hop.router else None
-            link.hop = hop
-            for capacity, kbps in zip(link.capacities, hop.stated_kbps, strict=True):
-                capacity.restate(kbps, learns=hop.learns)
-            self.write(link)
-        return self._link_at(way[1:], link) if way[1:] else link
+    def _has_room_for(self, way: Sequence[Hop]) -> bool:
+        siblings, missing = self.tops, len(way)
+        while missing and (link := siblings.get(way[-missing].name)):
+            siblings, missing = link.children, missing - 1
+        return missing <= len(self._free_links)
+
+    def _link_at(self, way: Sequence[Hop]) -> Link | None:
+        """It leaves out any hop for which there is no room."""
+        parent = None
+        for hop in way:
+            siblings: dict[str, Link] = parent.children if parent else self.tops
+            link = siblings.get(hop.name)
+            if link is None and not (
+                self._free_links and (hop.is_stated or not parent or self._unstated < MOST_UNSTATED)
+            ):
+                continue
+            if link is None or link.hop != hop:
+                link = siblings[hop.name] = link or self._new_link(hop, parent)
+                if link.router is None or link.router.address != hop.router:
+                    link.router = Witness(hop.router) if hop.router else None
+                self._unstated += link.hop.is_stated - hop.is_stated
+                link.hop = hop
+                for capacity, kbps in zip(link.capacities, hop.stated_kbps, strict=True):
+                    capacity.restate(kbps, learns=hop.learns)
+                self.write(link)
+            parent = link
+        return parent
 
     def _new_link(self, hop: Hop, parent: Link | None) -> Link:
         """One that has moved in the tree keeps what was learned of it."""
@@ -366,6 +406,7 @@ class Tree:
                 group.parent.is_divided = True
         namesakes.append(link := Link(hop, number, parent, groups, meters, None))
         self.links.append(link)
+        self._unstated += not hop.is_stated
         link.groups[Direction.DOWN].easing_steps = 0 if parent else EASING_STEPS
         return link
 
@@ -373,6 +414,7 @@ class Tree:
         while link and not (link.households or link.children or link.draining):
             del (link.parent.children if link.parent else self.tops)[link.hop.name]
             self.links.remove(link)
+            self._unstated -= not link.hop.is_stated
             self._named[link.hop.name].remove(link)
             if not self._named[link.hop.name]:
                 del self._named[link.hop.name]
@@ -381,6 +423,10 @@ class Tree:
                     del classes[number]
             heappush(self._free_links, link.number)
             link = link.parent
+
+
+def _has_classes(household: Household) -> bool:
+    return any(share.has_bulk_class or share.has_calls_class for share in household.shares)
 
 
 _TOTALS = len(HouseholdBytes._fields)

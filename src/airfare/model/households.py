@@ -70,9 +70,12 @@ class Households:
         return self.at(address) is not None
 
     def at(self, address: IPv4Address | IPv6Address) -> ListedHousehold | None:
+        return self.by_prefix.get(self.prefix_at(address) or "")
+
+    def prefix_at(self, address: IPv4Address | IPv6Address) -> str | None:
         lengths = (length for version, length in self._shapes if version == address.version)
         around = (str(ip_network((address.packed, length), strict=False)) for length in lengths)
-        return next(filter(None, map(self.by_prefix.get, around)), None)
+        return next(filter(self.by_prefix.__contains__, around), None)
 
     def way_to(self, address: IPv4Address | IPv6Address) -> tuple[StatedLink, ...]:
         """The stated links that lead to it, from the top down."""

@@ -38,7 +38,7 @@ class SkBuff(IntEnum):
     """The offsets of the fields of `struct __sk_buff`."""
 
     LENGTH, DIRECTION, MARK, PROTOCOL, HAS_VLAN_TAG, PRIORITY, ARRIVED_BY, TC_INDEX = 0, 4, 8, 16, 20, 32, 36, 44
-    SEGMENTS = 164
+    SEGMENTS, SEGMENT_BYTES = 164, 176  # The second is the payload of each, or 0 if the packet is not offloaded.
     SOCKET = 168  # A packet that is forwarded has none.
 
 
