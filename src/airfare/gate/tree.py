@@ -69,7 +69,7 @@ class _Unclassed(NamedTuple):
 
 class _Draining(NamedTuple):
     until: float
-    number: int | None  # None if the household has kept it
+    number: int | None  # None if the household had no classes
     link: Link
     terms: list[Terms | None]
 
@@ -127,7 +127,9 @@ class Tree:
         self._told.pop(household, None)
         if household.station:
             self.stations.remove(household.station)
-        self._leave(household, household.number)
+        self._leave(household)
+        if not _has_classes(household):
+            heappush(self._free_households, household.number)
         self.newly_classed.difference_update(household.shares)
 
     def tell(self, subject: str | Household, figures: Figures | None) -> None:
@@ -316,7 +318,7 @@ class Tree:
     def _move(self, household: Household, link: Link) -> None:
         if household.link.hop.name != link.hop.name:
             household.witness.forget_baseline()
-        self._leave(household, household.number if _has_classes(household) else None)
+        self._leave(household)
         household.link, household.terms = link, [None, None]
         if _has_classes(household):
             household.number = heappop(self._free_households)
@@ -328,14 +330,14 @@ class Tree:
         for capacity in household.station.capacities if household.station else ():
             capacity.start_counting_again()
 
-    def _leave(self, household: Household, number: int | None) -> None:
-        """One that has no classes has nothing to drain, and is tidied away at the next step."""
+    def _leave(self, household: Household) -> None:
+        """One that has no classes has nothing to drain, so its link may go at the next step."""
         household.link.households.remove(household)
         household.link.draining += 1
         if _has_classes(household):
-            self._draining.append(_Draining(self._now + DRAIN_S, number, household.link, household.terms))
+            self._draining.append(_Draining(self._now + DRAIN_S, household.number, household.link, household.terms))
         else:
-            self._draining.appendleft(_Draining(-math.inf, number, household.link, [None, None]))
+            self._draining.appendleft(_Draining(-math.inf, None, household.link, [None, None]))
 
     def _tidy(self, now: float) -> None:
         for subject in [subject for subject, figures in self._told.items() if now > figures.until]:
