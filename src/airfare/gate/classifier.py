@@ -168,7 +168,7 @@ class Classifier:
         self._households.words[_WORDS * household + _LINK] = link
 
     def note_tunnel(self, household: int, direction: Direction, *, is_tunnelling: bool) -> None:
-        """Its large UDP packets then wait in its class for bulk, but are still counted as calls."""
+        """Its large UDP packets then wait in its class for bulk, once it has one, but are still counted as calls."""
         self._households.words[_WORDS * household + _IS_TUNNELLING + direction] = is_tunnelling
 
     def book(self, prefix: str, meeting: int | None) -> None:
@@ -495,6 +495,9 @@ def _count_offer(direction: Direction) -> Program:
         add_atomically(RECORD, first + 8, R1),
         jump_if(R1, "<=", VOICE_BYTES, "household offered"),
         load(R2, 8, RECORD, 8 * (_IS_TUNNELLING + direction)),
+        jump_if(R2, "==", 0, "household offered"),
+        load(R2, 8, RECORD, 8 * (_CLASSES + direction)),
+        compute(R2, "&", 1 << Part.BULK),
         jump_if(R2, "==", 0, "household offered"),
         compute(CLASS, "=", Part.BULK.value),
         "household offered",
