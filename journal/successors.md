@@ -1,5 +1,7 @@
 # Successors
 
+Successors have been [removed](no-successors.md). This is how they were chosen.
+
 After a power cut that left one replica off, a home's streams stalled until somebody repaired it. [The ledger is right to wait](../docs/ledger.md#proved-limits): the home's disk may be an old image, and only the absent replica may know of a cap or a stop.
 But a viewer need not wait. A stream with a new name needs no absent replica, and no cap is below a base layer.
 

@@ -1,11 +1,14 @@
 """What an origin remembers of its households across a restart, beside what its relay lists.
 
-All of it may be lost. So it is written without a sync, and a disk that fails costs only the memory of it.
+A thread writes it, so that a slow disk holds up no video. Operators' caps and stops are synced. The rest may be lost in
+a power cut. A disk that fails costs only the memory of it, since the relay has the caps and stops too.
 """
 
+import asyncio
 import hashlib
 import logging
 import sqlite3
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from typing import TypeVar
 
@@ -16,9 +19,10 @@ from airfare_video.state import state_folder
 log = logging.getLogger(__name__)
 
 MAX_ENTRIES = 60_000
+SYNC_S = 2.0
+"""The longest that anything waits for the disk."""
 SCHEMA = """
 PRAGMA journal_mode = WAL;
-PRAGMA synchronous = NORMAL;
 CREATE TABLE IF NOT EXISTS memory (key BLOB UNIQUE, value BLOB);
 """
 
@@ -32,9 +36,12 @@ class Memory:
         """An origin with no lasting name saves nothing."""
         self._entries: dict[bytes, bytes] = {}
         self._file: sqlite3.Connection | None = None
+        self._writer = ThreadPoolExecutor(1)
+        self._syncing: Future[None] | None = None
         try:
             if origin:
-                self._file = sqlite3.connect(state_folder() / f"origin-{_hash(origin).hex()}.db", timeout=0)
+                path = state_folder() / f"origin-{_hash(origin).hex()}.db"
+                self._file = sqlite3.connect(path, timeout=0, check_same_thread=False)
                 self._file.executescript(SCHEMA)
                 self._entries = dict(self._file.execute("SELECT key, value FROM memory ORDER BY rowid"))
         except (OSError, RuntimeError, sqlite3.Error) as error:
@@ -42,6 +49,7 @@ class Memory:
             self.close()
 
     def close(self) -> None:
+        self._writer.shutdown()
         if self._file:
             self._file.close()
             self._file = None
@@ -51,16 +59,31 @@ class Memory:
             return msgspec.msgpack.decode(self._entries.get(_hash(key), b""), type=shape)
         return None
 
-    def put(self, key: object, value: object) -> None:
+    def put(self, key: object, value: object, *, sync: bool = False) -> None:
         hashed, packed = _hash(key), msgspec.msgpack.encode(value)
         is_new = self._entries.pop(hashed, None) != packed
         self._entries[hashed] = packed
         if len(self._entries) > MAX_ENTRIES:
             del self._entries[next(iter(self._entries))]
         if is_new and self._file:
-            with suppress(sqlite3.Error), self._file:
-                row = self._file.execute("REPLACE INTO memory VALUES (?, ?)", (hashed, packed)).lastrowid or 0
-                self._file.execute("DELETE FROM memory WHERE rowid <= ?", (row - MAX_ENTRIES,))
+            writing = self._writer.submit(_write, self._file, hashed, packed, sync)
+            self._syncing = writing if sync else self._syncing
+
+    async def synced(self) -> None:
+        """Waits until what was put with `sync` is on the disk, or the disk has failed."""
+        if self._syncing:
+            await asyncio.wait([asyncio.wrap_future(self._syncing)], timeout=SYNC_S)
+
+
+def _write(file: sqlite3.Connection, key: bytes, value: bytes, sync: bool) -> None:
+    try:
+        file.execute(f"PRAGMA synchronous = {'FULL' if sync else 'NORMAL'}")
+        with file:
+            row = file.execute("REPLACE INTO memory VALUES (?, ?)", (key, value)).lastrowid or 0
+            file.execute("DELETE FROM memory WHERE rowid <= ?", (row - MAX_ENTRIES,))
+    except sqlite3.Error as error:
+        if sync:
+            log.warning("The origin cannot save a cap or a stop, so only its relay has that: %s", error)
 
 
 def _hash(key: object) -> bytes:

@@ -236,8 +236,27 @@ def test_a_sender_that_has_used_up_its_spare_versions_subscribes_again_without_a
             assert [await changes.get() for _ in range(9)] == [layered(2 + 4 * n, (4000, 500)[n % 2]) for n in range(9)]
             assert refresh.version == (1, 30)
 
+    monkeypatch.setattr("airfare.client.sender.QUIET_S", HOUR_S)
     monkeypatch.setattr("airfare.client.feed.UNSURE_S", HOUR_S)
     monkeypatch.setattr("airfare.client.ages.TRANSIT_S", 50)
+    play(story)
+
+
+@pytest.mark.parametrize("has_company", [False, True])
+def test_a_sender_that_subscribes_again_for_new_versions_stalls_if_that_gets_no_answer(play, monkeypatch, has_company):
+    async def story(home, client):
+        async with following(home, client, "news") as (id, changes), AsyncExitStack() as company:
+            if has_company:
+                await company.enter_async_context(following(home, client, "other"))
+            await home.tell({id: layered(2, 4000)}, alive=True, open_s=100)
+            for open_s in [-100, 100] * 4:
+                await home.tell(alive=True, open_s=open_s)
+            assert [(await changes.get()).kbps for _ in range(9)] == [4000, 500] * 4 + [0]
+
+    monkeypatch.setattr("airfare.client.feed.UNSURE_S", HOUR_S)
+    monkeypatch.setattr("airfare.client.ages.TRANSIT_S", 50)
+    for module in "feed", "sender":
+        monkeypatch.setattr(f"airfare.client.{module}.ATTEMPT_S", HOUR_S)
     play(story)
 
 

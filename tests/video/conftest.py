@@ -11,6 +11,7 @@ def patient_senders(monkeypatch):
     """On a busy machine the stand-in for a relay may be late, which must not stall a stream."""
     monkeypatch.setattr("airfare.client.feed.QUIET_S", 600)
     monkeypatch.setattr("airfare_video.viewers.bookings.CHECK_RELAY_S", 60)
+    monkeypatch.setattr("airfare_video.viewers.interventions.READ_S", 60)
     for name in "LISTED_S", "TAKING_OVER_S":
         monkeypatch.setattr(f"airfare_video.viewers.booking.{name}", 60)
 

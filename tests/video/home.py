@@ -44,6 +44,8 @@ class Home:
         self.caps: list[float | None] = []
         self.cap_of: dict[str, float | None] = {}  # operators' caps
         self.own_caps: dict[str, tuple[int, float | None]] = {}  # with their numbers. Those in `cap_of` beat them
+        self.cap_numbers: dict[str, tuple[int, int]] = {}
+        self.receipts: dict[str, str] = {}
         self.by_asker: set[str] = set()
         self.ended_s = self.listings = 0
         self.dead_end = UNSET
@@ -71,9 +73,23 @@ class Home:
 
     def _set(self, name: str, state: State, kbps: float = 0, cause: Cause | None = None) -> Grant:
         self.grants[name] = Grant(
-            name, (1, next(self._counter)), state, kbps, ("a", "b"), cause, by_asker=name in self.by_asker or UNSET
+            name,
+            (1, next(self._counter)),
+            state,
+            kbps,
+            ("a", "b"),
+            cause,
+            receipt=self.receipts.get(name, UNSET),
+            by_asker=name in self.by_asker or UNSET,
         )
         return self.grants[name]
+
+    def cap(self, name: str, kbps: float | None) -> None:
+        """An operator's, which the stream's follower sees as a new receipt. The grant's rate stays as it is."""
+        self.cap_of[name], last = kbps, self.grants[name]
+        self.cap_numbers[name] = 1, next(self._counter)
+        self.receipts[name] = str(self.cap_numbers[name])
+        self._set(name, last.state, last.kbps, last.cause)
 
     async def _start(self, request: web.Request) -> web.Response:
         name = request.match_info["name"]
@@ -122,7 +138,7 @@ class Home:
         return {
             "stream": self.starts[name] | {"name": name},
             "cap": self.cap_in_force(name),
-            "cap_number": (1, 1) if name in self.cap_of else own_number,
+            "cap_number": self.cap_numbers.get(name, (1, 1)) if name in self.cap_of else own_number,
             "grant": self.grants[name],
             "followed": name in self.followed,
             "ended_s": self.ended_s if self.grants[name].state.final else None,

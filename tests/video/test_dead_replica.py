@@ -35,17 +35,20 @@ def test_a_viewer_plays_again_at_the_base_layer_and_rises_to_its_cap_once_the_re
         assert home.call("PUT", f"/v1/streams/{name}/cap", {"kbps": 1000})[0] == 200
         for each in spare, home, far:
             each.stop()
+        cut_at = time.monotonic()
         home.start(), far.start()
         time.sleep(2)  # By then the origin has noticed.
 
-        play()  # It is held until the successor runs.
-        successor, kbps = fetch()
-        assert (successor.startswith(f"{name}~"), kbps) == (True, 500)
-        assert home.call("GET", "/v1/status")[1]["in_doubt"] == [name]
+        play()  # It is held until any stop has run out.
+        other, kbps = fetch()
+        assert other != name and time.monotonic() > cut_at + 30
+        assert (kbps, home.call("GET", f"/v1/streams/{other}")[1]["cap"]) == (500, 500)
+        assert home.call("GET", "/v1/status")[1]["missing_voters"] == ["a"]
 
         spare.start()
-        wait_for(lambda: fetch() == (name, 1000), 60)
-        assert home.call("GET", f"/v1/streams/{successor}")[1]["grant"]["state"] == "stopped"
+        wait_for(lambda: fetch() == (other, 1000), 60)
+        wait_for(lambda: home.call("GET", f"/v1/streams/{name}")[1]["grant"]["state"] == "stopped")
+        assert home.call("GET", f"/v1/streams/{other}")[1]["cap"] == 1000
 
     port = free_port()
     with chain(tmp_path) as (spare, home, far):

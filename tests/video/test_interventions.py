@@ -24,6 +24,7 @@ ANOTHER_PORT = {"X-Forwarded-Port": "80"}
 @pytest.fixture(autouse=True)
 def quick_caps(monkeypatch):
     monkeypatch.setattr("airfare_video.viewers.booking.CAP_EVERY_S", 0.02)
+    monkeypatch.setattr("airfare_video.viewers.unread.TURNED_AWAY_S", 0.2)  # the wait for a stop that cannot be read
 
 
 @pytest.fixture

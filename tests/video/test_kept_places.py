@@ -22,8 +22,8 @@ from tests.video.titles import index_segment, init
 def saved(monkeypatch):
     """The last thing that an origin has saved about each stream."""
 
-    def put(memory, key, value):
-        real(memory, key, value)
+    def put(memory, key, value, **options):
+        real(memory, key, value, **options)
         if isinstance(key, str):
             viewings[key] = value
 

@@ -131,13 +131,15 @@ async def test_a_cap_that_is_confirmed_while_the_seat_is_asked_for_ends_that_sea
 
 
 @in_a_loop
-async def test_a_household_whose_cap_cannot_be_read_gets_no_seat(television):
+async def test_a_household_whose_cap_cannot_be_read_gets_no_seat(television, monkeypatch):
     class Unsure(Home):
         async def _status(self, request):
             status = msgspec.json.decode((await super()._status(request)).body)
             return web.json_response(status | {"disks_read": 0})
 
-    async with origin(television, home := full(COUNCIL, Unsure)) as player:
+    monkeypatch.setattr("airfare_video.viewers.unread.TURNED_AWAY_S", 0)
+    monkeypatch.setattr("airfare_video.viewers.booking.ROOM_MADE_S", 0)
+    async with origin(television, home := full(COUNCIL, Unsure), terms=Terms(origin="town")) as player:
         assert await watch(player) == 503 and not any(home.seats.addresses(COUNCIL).values())
 
 

@@ -313,13 +313,13 @@ async def test_a_viewer_is_not_refused_for_a_stream_that_its_restarted_origin_is
         return bookings.make(Place("10.0.0.1", None, 80, "10.0.0.1"), ((1000, 50),), 1, 0, lambda: None)
 
     async def sessions(**_):
-        await until(lambda: len(home.starts) == 2)  # The viewer is quicker than the search.
+        await asyncio.sleep(0.2)  # The viewer is quicker than the search.
         return await listed()
 
     monkeypatch.setattr("airfare_video.viewers.bookings.SWEEP_AFTER_S", (0, 0))
     monkeypatch.setattr("airfare_video.viewers.booking.ROOM_MADE_S", 600)
     monkeypatch.setattr("airfare_video.viewers.booking.LISTED_S", 0)
-    async with TestServer((home := NarrowPath()).app) as relay, Client(str(relay.make_url(""))) as client:
+    async with TestServer(NarrowPath().app) as relay, Client(str(relay.make_url(""))) as client:
         earlier, present = (Bookings(client, Terms(origin=name)) for name in (earlier_origin, "ours"))
         left, listed = book(earlier), client.sessions
         await until(lambda: left.kbps)
@@ -466,7 +466,6 @@ async def test_a_cap_that_had_no_answer_is_lifted_when_it_is_no_longer_wanted(mo
             raise Unreachable("its answer was lost")
 
     interventions, unread = Interventions(Names(""), Memory()), UnreadStreams(Names(""), Memory())
-    unread.note_doubts((), knows_names=True)
     async with LosesAnswers("127.0.0.1:9") as client:
         booking = Booking(
             client, Stream("film", "b", ((500, 55), (1000, 70)), 0), 1, lambda: None, interventions, unread

@@ -14,6 +14,7 @@ import pytest
 from aiohttp import ClientSession
 from yarl import URL
 
+from airfare.model.stream import State
 from airfare_video.origin import villages
 from airfare_video.origin.asking import Places
 from airfare_video.origin.segments import Segments
@@ -23,7 +24,7 @@ from airfare_video.sources.source import Body
 from airfare_video.sources.village import RENDITION
 from airfare_video.viewers.booking import Terms
 from tests.video.home import Home, fetch, in_a_loop, links, origin, root, segments_of, until
-from tests.video.titles import MANIFEST, auto, replace_text, segment, write_title
+from tests.video.titles import MANIFEST, auto, replace_text, segment, transport_stream, write_title
 
 PLACES = Places(proxies=[ip_network("127.0.0.1")])
 """The test speaks for viewers at many addresses."""
@@ -334,3 +335,50 @@ async def test_a_browser_is_not_sent_back_and_forth_if_its_village_has_forgotten
         refresh = f"/{ended}/manifest.mpd?airfare-play=ann,manifest.mpd&airfare-village"
         text = await fetch(it.player, refresh, headers={"X-Forwarded-For": "10.1.0.1", "User-Agent": "Mozilla"})
         assert text.count(b" height=") == 1
+
+
+@pytest.mark.parametrize("intervention", ["cap", "stop"])
+@in_a_loop
+async def test_a_household_that_an_operator_has_capped_or_stopped_is_not_sent_to_its_village(channel, intervention):
+    write_title(channel / "film")
+    async with valley(channel) as it:
+        await until_the_village_is(True, it)
+        ann = {"X-Forwarded-For": "10.1.0.1"}
+        await fetch(it.player, "/film/low-01.m4s", headers=ann)
+        assert await it.is_referred("10.1.0.1")
+        if intervention == "cap":
+            it.town.cap_of[next(iter(it.town.starts))] = 1000
+        else:
+            it.town.grant(State.STOPPED)
+        for url in "/manifest.mpd", "/manifest.m3u8", "/manifest.auto.m3u8":
+            response = await it.player.get(url, headers=ann, allow_redirects=False)
+            assert response.status == 200 or (intervention, response.status) == ("stop", 410)
+        assert not it.village.starts and await it.is_referred("10.1.0.2")
+
+
+@pytest.mark.parametrize(("names", "window"), [(3, 2), (4, 4)])
+@in_a_loop
+async def test_a_village_serves_each_segment_of_a_packager_that_goes_round_a_few_names(
+    tmp_path, monkeypatch, names, window
+):
+    def publish(newest):
+        (tmp_path / f"{newest % names}.ts").write_bytes(transport_stream() + b"%d" % newest)
+        numbers = range(max(0, newest - window + 1), newest + 1)
+        lines = "".join(f"#EXTINF:2,\n{number % names}.ts\n" for number in numbers)
+        replace_text(
+            tmp_path / "live.m3u8", f"#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:{numbers[0]}\n{lines}"
+        )
+        return f"SEQUENCE:{numbers[0]}\n".encode(), f"\n{newest % names}.ts".encode()
+
+    monkeypatch.setattr("airfare_video.sources.village.MANIFEST_FRESH_S", 0.02)
+    monkeypatch.setattr("airfare_video.sources.broadcasts.UNSEEN_S", 600)
+    (tmp_path / "master.m3u8").write_text("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=400000\nlive.m3u8\n")
+    publish(0)
+    async with origin(tmp_path, Home()) as town, origin(root(town), Home(), village_cache_bytes=32_000_000) as villager:
+        await fetch(villager, "/master.m3u8", allow_redirects=False)
+        for newest in range(1, 2 * names):
+            signs = publish(newest)
+            while not all(map((await fetch(villager, "/live.m3u8")).__contains__, signs)):
+                await asyncio.sleep(0.02)
+            content = await fetch(villager, f"/{newest % names}.ts", allow_redirects=False)
+            assert content == transport_stream() + b"%d" % newest

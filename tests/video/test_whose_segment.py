@@ -3,6 +3,7 @@
 import random
 import subprocess
 from contextlib import AsyncExitStack
+from itertools import product
 
 import pytest
 from aiohttp import web
@@ -194,3 +195,18 @@ def test_a_title_owns_the_segments_of_its_later_periods():
     head, period = MANIFEST.format(type="static").removesuffix("</MPD>").split("<Period>")
     text = f"{head}<Period>{period}<Period><BaseURL>advert/</BaseURL>{period}</MPD>".encode()
     assert series.lists(dash.read_series("/film.mpd", text, str), "/advert/low-03.m4s")
+
+
+@in_a_loop
+async def test_no_mark_opens_a_file_that_is_beside_or_below_no_manifest(tmp_path):
+    write_film(tmp_path / "film", "low", 340_000)
+    (tmp_path / "private").mkdir()
+    for name in "film/unlisted.m4s", "private/holiday.m4s", "stray.m4s":
+        (tmp_path / name).write_bytes(segment("low", 1))
+        index_segment(tmp_path / name)
+    titles = "/", "", ".", "..", "/film/", "/film/low.mpd", "/film/unlisted.m4s", "/stray.m4s", "holiday.m4s", "/?x"
+    async with origin(tmp_path, Home(), terms=TERMS) as player:
+        await fetch(player, "/film/low.mpd"), await fetch(player, "/film/unlisted.m4s")
+        for file, role, title in product(("/private/holiday.m4s", "/stray.m4s"), ("play", "auto", "endless"), titles):
+            response = await player.get(url := f"{file}?airfare-{role}=,{title}")
+            assert (url, response.status) == (url, 404)

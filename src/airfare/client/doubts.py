@@ -16,15 +16,19 @@ class Doubts:
     def __init__(self, read_status: Callable[[], Awaitable[RelayStatus]]) -> None:
         self._read_status, self._reading = read_status, asyncio.Lock()
         self._names: frozenset[str] = frozenset()
+        self._awaits_disks = False
         self._read_at = -math.inf
 
     async def include(self, name: str) -> bool:
-        """Whether the home has just said that the stream is in doubt, and has read a disk of every commit."""
+        """Whether the home has just said that it waits for a replica. Ask only about a stream that gets no answer.
+
+        The home does not name a stream whose stop it cannot confirm, or one that only the absent replica knows of.
+        """
         async with self._reading:
             if monotonic() > self._read_at + FRESH_S:
-                self._names = frozenset()
+                self._names, self._awaits_disks = frozenset(), False
                 with suppress(ClientError):
                     status = await self._read_status()
-                    self._names = frozenset(() if status.disks_read == 0 else status.in_doubt)
+                    self._names, self._awaits_disks = frozenset(status.in_doubt), status.disks_read is not None
                 self._read_at = monotonic()
-            return name in self._names
+            return self._awaits_disks or name in self._names

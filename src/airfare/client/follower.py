@@ -12,7 +12,6 @@ Each method that returns a grant returns the change to report, or None if there 
 
 from msgspec.structs import replace
 
-from airfare.model.ladder import Ladder
 from airfare.model.stream import SPARE_VERSIONS, VERSION_STEP, Cause, Grant, Refresh, Reply, Result, State, Why
 
 
@@ -30,8 +29,6 @@ class Follower:
         """The grant that the sender is applying."""
         self.receipt: str | None = None
         """The latest, with which a home can restore what it has lost of the stream."""
-        self.revision: tuple[Ladder, float] | None = None
-        """The ladder and the weight, if its client has revised those of its start."""
         self._receipts_version = (0, 0)
         self._newest: Grant | None = None
         self._granted_kbps, self._spare = 0.0, 0  # by the latest grant that it has applied, and the versions left
@@ -87,6 +84,15 @@ class Follower:
         if self.grant.state is State.STALLED and not self.grant.kbps:
             return None
         self.grant = stalled(self.grant)
+        return self.grant
+
+    def set_doubt(self, is_in_doubt: bool) -> Grant | None:
+        """Says in the sender's own stall whether its home is waiting for a replica. The version stays the same."""
+        if self.grant is None or self.ended or not self._lost or bool(self.grant.in_doubt) == is_in_doubt:
+            return None
+        self.grant = stalled(self.grant)
+        if is_in_doubt:
+            self.grant = replace(self.grant, cause=Cause(Why.RESTARTED), in_doubt=True)
         return self.grant
 
     def refresh(self) -> Refresh | None:

@@ -41,7 +41,7 @@ from airfare.model.households import HouseholdAnswer, ListedHousehold
 from airfare.model.ladder import Kbps, Ladder
 from airfare.model.quotes import Demand, Demands, Quote
 from airfare.model.status import Problem, RelayStatus, SessionStatus, SettingsStatus
-from airfare.model.stream import BUSY, Reply, Result, Stream, is_own_number
+from airfare.model.stream import BUSY, Reply, Result, Stream
 from airfare.model.tree import StatedLink
 
 CLOSING_S = 0.1  # for a WebSocket's closing handshake, which a silent home never finishes
@@ -134,7 +134,7 @@ class Client:
         """
         if kbps is not None and not math.isfinite(kbps):  # JSON would make it null, which lifts the cap
             raise Rejected("kbps: expected a finite number")
-        path, body, receipt = f"{_stream_path(name)}/cap", {"kbps": kbps}, receipt or self._receipt(name)
+        path, body, receipt = f"{_stream_path(name)}/cap", {"kbps": kbps}, receipt or self.receipt_of(name)
 
         def attempt(number: str) -> Awaitable[Reply]:
             return self._try("PUT", path + _query(number=number, receipt=receipt), Reply, body)
@@ -152,42 +152,23 @@ class Client:
         Wait for the answer before the stream's next revision.
         """
         path, body = f"{_stream_path(name)}/terms", {"ladder": ladder, "weight": weight}
-        receipt = receipt or self._receipt(name)
+        receipt = receipt or self.receipt_of(name)
 
         def attempt(number: str) -> Awaitable[Reply]:
             return self._try("PUT", path + _query(number=number, receipt=receipt), Reply, body)
-
-        reply = await self._retry(self._numbered(attempt))
-        if reply.result is Result.OK and name in self.followers:
-            self.followers[name].revision = ladder, weight
-        return reply
-
-    async def lower_cap(self, name: str, kbps: Kbps) -> Reply:
-        """Caps a stream, unless an operator has capped it lower.
-
-        It reads the present cap after it has taken its number, so any cap that comes meanwhile wins.
-        """
-        path = _stream_path(name)
-
-        async def attempt(number: str) -> Reply:
-            if number != "new":
-                found = await self._try("GET", path, SessionStatus, None)
-                if found.cap and found.cap <= kbps and found.cap_number and not is_own_number(found.cap_number):
-                    return Reply(Result.OK, found.grant)
-            return await self._try("PUT", f"{path}/cap{_query(number=number)}", Reply, {"kbps": kbps})
 
         return await self._retry(self._numbered(attempt))
 
     async def stop(self, name: str, *, asker: int | None = None, receipt: str | None = None) -> Reply:
         """With a `receipt`, it stops only that one's stream. For `asker`, see `stop_soon`."""
-        return await self._retry(partial(self._try_to_stop, name, asker, receipt or self._receipt(name)))
+        return await self._retry(partial(self._try_to_stop, name, asker, receipt or self.receipt_of(name)))
 
     def stop_soon(self, name: str, asker: int | None = None, receipt: str | None = None) -> "asyncio.Task[None]":
         """Stops a stream in the background, however long that takes while the client is open.
 
         With an `asker`, it stops only a stream that was begun by a start with the same one.
         """
-        return self._partings.add(partial(self._try_to_stop, name, asker, receipt or self._receipt(name)))
+        return self._partings.add(partial(self._try_to_stop, name, asker, receipt or self.receipt_of(name)))
 
     async def why(self, name: str) -> Reply:
         return await self._ask("GET", f"{_stream_path(name)}/why", Reply)
@@ -254,7 +235,8 @@ class Client:
             raise Unreachable(f"no answer from {self.url}: its name or its route is unknown")
         return {"from": own}
 
-    def _receipt(self, name: str) -> str | None:
+    def receipt_of(self, name: str) -> str | None:
+        """The latest receipt of a stream that is followed. It changes with each cap and revision that is saved."""
         return self.followers[name].receipt if name in self.followers else None
 
     async def report_gate(self, report: GateReport) -> GateAnswer:

@@ -77,6 +77,8 @@ def reply_words(name: str, reply: Reply) -> str:
 def grant_words(grant: Grant) -> str:
     if grant.state is State.ACTIVE:
         return f"active at {grant.kbps:g} kbps, on {path_words(grant)}"
+    if grant.in_doubt:
+        return "stalled: its home waits for a neighbour that may know of a later cap or stop"
     if grant.kbps and grant.cause:
         return f"stalled, and tried at {grant.kbps:g} kbps: relay {grant.cause.relay} has not seen its packets arrive"
     return f"{grant.state}: {cause_words(grant.cause)}" if grant.cause else grant.state

@@ -24,7 +24,8 @@ class Metrics(Collector):
         households, bookings = list(self._audience), self._bookings
         granted_kbps = sum(each.reservation.booking.kbps for each in households if each.reservation.booking)
         used_kbps = sum(viewer.use_kbps for household in households for viewer in household.watching)
-        yield GaugeMetricFamily(f"{PREFIX}relay_up", "Whether its relay takes streams", not bookings.relay_trouble)
+        is_up = not (bookings.relay_trouble or bookings.relay_refusal)
+        yield GaugeMetricFamily(f"{PREFIX}relay_up", "Whether its relay takes streams", is_up)
         yield GaugeMetricFamily(f"{PREFIX}streams", "Streams at the relay, one for each household", len(bookings))
         yield GaugeMetricFamily(f"{PREFIX}granted_kbps", "What the mesh grants to those streams", granted_kbps)
         yield GaugeMetricFamily(f"{PREFIX}used_kbps", "What viewers have fetched lately", used_kbps)

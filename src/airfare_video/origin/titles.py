@@ -83,6 +83,7 @@ class Titles:
 
         Nobody is moved while playing. HLS players open a title only once. DASH players come back for each refresh:
         browsers with a mark that says where they are watching, and others are known by their stream here.
+        A household that an operator has capped or stopped stays here, since the village knows nothing of that.
         """
         query, village = ask.request.query, self._villages.nearest(ask)
         if not village or IN_TOWN in query or not names.is_plain(title.ref) or TrackName.parse(ask.ref):
@@ -91,6 +92,8 @@ class Titles:
             is_watching = ask.household.find(ask.screen, title.ref) in ask.household.watching
             stays = ask.mark or AS_IS in query or (is_watching and not is_opening)
             if stays or not await self.catalogue.is_live(title, {}):
+                return
+            if not await ask.household.reservation.may_be_served_elsewhere():
                 return
         raise web.HTTPTemporaryRedirect(URL(village + ask.target, encoded=True), text="")
 
@@ -141,7 +144,8 @@ class Titles:
         """
         find_manifests = partial(self.catalogue.source.manifests_near, ask.ref)  # It raises for a file of no title.
         title = await self._marked_title(ask)
-        viewer = self.viewer(ask, title) if title and ask.ref.startswith(title.folder) else _known_lister(ask)
+        is_below_a_manifest = title and title.renditions and ask.ref.startswith(title.folder)
+        viewer = self.viewer(ask, title) if title and is_below_a_manifest else _known_lister(ask)
         if viewer and ask.ref.startswith(viewer.title.folder):
             return viewer
         manifests = await in_thread(find_manifests)  # A film has 30,000 files.

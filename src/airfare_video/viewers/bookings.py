@@ -6,24 +6,16 @@ import math
 import time
 from contextlib import suppress
 
-from airfare.client import Client, ClientError
+from airfare.client import Client, ClientError, Unreachable
 from airfare.model.bookings import Attendance, Meeting
-from airfare.model.ladder import Ladder
+from airfare.model.ladder import Kbps, Ladder
+from airfare.model.status import RelayStatus
 from airfare.model.stream import QUIET_S, Borrowing, Match, Stream
 from airfare_video.memory import Memory
 from airfare_video.tasks import cancel
-from airfare_video.viewers.booking import (
-    ROOM_MADE_S,
-    TURNED_AWAY_S,
-    Booking,
-    OnChange,
-    Place,
-    Startup,
-    Status,
-    Terms,
-)
-from airfare_video.viewers.interventions import Interventions, Names, Recipient, Viewing, asker_of, original_of
-from airfare_video.viewers.unread import UnreadStreams
+from airfare_video.viewers.booking import OWED_AIR_POLL_S, ROOM_MADE_S, Booking, OnChange, Place, Startup, Status, Terms
+from airfare_video.viewers.interventions import SERIAL, Interventions, Names, Recipient, Viewing, asker_of
+from airfare_video.viewers.unread import TURNED_AWAY_S, UnreadStreams
 
 log = logging.getLogger(__name__)
 
@@ -36,25 +28,26 @@ SWEEP_EVERY_S = 60.0
 """After those. They begin again whenever the relay may have learned of more streams."""
 SECOND_LOOK_S = 3.0
 """The longest pause after a search has found a stream that nobody follows."""
-LAST_LOOKS_AT_ONCE = 16
+LEAST_BETWEEN_SEARCHES_S = 0.5
+"""While viewers wait for the first listing that is whole."""
 
 
 class Bookings:
     def __init__(self, client: Client, terms: Terms) -> None:
         self.terms = terms
         self.relay_trouble: str | None = None
+        self.relay_refusal: str | None = None  # why it can take no new stream, although it answers
         self.relay_shapes = False
         """Whether the relay holds each stream's packets to its grant, as it did when it last answered."""
         self.meetings: tuple[Meeting, ...] = ()  # that are on, and booked by a title or a priority
         self._client = client
         self._running: dict[asyncio.Task[None], Booking] = {}
-        self._names = Names(terms.origin)
         self.memory = Memory(terms.origin)
+        self._names = Names(terms.origin, self.memory.get(SERIAL, int) or 0)
         self._interventions = Interventions(self._names, self.memory)
         self._unread = UnreadStreams(self._names, self.memory)
-        self._relay_lists_all = False
+        self._relay_knows_names = self._relay_lists_all = False
         self._last_looks: dict[str, asyncio.Task[None]] = {}
-        self._looking = asyncio.Semaphore(LAST_LOOKS_AT_ONCE)
         self._may_list_more, self._check_is_due = asyncio.Event(), asyncio.Event()
         self._relay_was_up_at = -math.inf
         self._awaited_by_relay: object = None  # the streams and disks without which its listing is partial
@@ -70,60 +63,82 @@ class Bookings:
     def may_start_early(self, booking: Booking) -> bool:
         """Only while the relay shows that it is there to decide. One that is down shapes nothing new."""
         is_up = booking.changed_at <= self._relay_was_up_at and time.monotonic() < self._relay_was_up_at + QUIET_S
-        return self.relay_shapes and is_up and not self.relay_trouble
+        may_start = self.relay_shapes and is_up and booking.has_asked and not self.relay_trouble
+        return may_start and self.limit_kbps(booking.recipient, booking) == math.inf
 
     async def check_relay(self) -> None:
         before, relay, asked_at = self.relay_trouble, f"The relay at {self._client.url}", time.monotonic()
+        failure: ClientError | None = None
         try:
             async with asyncio.timeout(CHECK_RELAY_S):  # `wait_for` can lose a cancellation.
                 status = await self._client.status()
         except TimeoutError:
             self.relay_trouble = f"{relay} does not answer."
+            failure = Unreachable("the relay does not answer")
         except ClientError as error:
-            self.relay_trouble = f"{relay} cannot be used: {error}."
+            self.relay_trouble, failure = f"{relay} cannot be used: {error}.", error
         else:
             held = [booking for booking in self._starting() if not self.may_start_early(booking)]
             self.relay_trouble = None if status.ready or status.replicas else f"{relay} is still catching up."
+            self.relay_refusal = f"{relay} can take no stream: {status.trouble}." if _takes_no_stream(status) else None
             self.relay_shapes, self._relay_was_up_at = status.shapes, asked_at
             self.meetings = status.meetings
+            self._relay_knows_names = status.disks_read is None and (status.ready or bool(status.in_doubt))
             self._relay_lists_all = status.ready and not status.missing_voters and status.disks_read is None
-            self._unread.note_doubts(status.in_doubt, knows_names=status.disks_read not in (0, 1))
+            self._unread.note_doubts(status.in_doubt)
             awaited = status.ready, status.in_doubt, status.missing_voters, status.unread, status.disks_read
             if self._awaited_by_relay not in (None, awaited):
                 self._may_list_more.set()
             self._awaited_by_relay = awaited
             for booking in filter(self.may_start_early, held):
                 booking.on_change()
+        if failure:
+            self._relay_knows_names = self._relay_lists_all = False
+        if self._startup:
+            self._startup.relay_error = failure
         if self.relay_trouble and self.relay_trouble != before:
             log.warning("%s Nobody can start watching until that is mended.", self.relay_trouble)
         elif before and not self.relay_trouble:
             log.info("%s is ready.", relay)
             self._may_list_more.set()
 
-    def may_be_seated(self, place: Place, booking: Booking | None) -> bool:
-        """A seat has no limit, so it is not for a household that an operator has capped or stopped, or may have."""
-        recipient = Recipient.at(place.address, place.to)
+    def limit_kbps(self, recipient: Recipient, booking: Booking | None) -> Kbps:
+        """An operator's cap on a household, however it is served. It is 0 while the cap cannot be known."""
+        limit = self._interventions[recipient].limit
+        if self._unread.may_hide_a_cap(recipient, booking.name if booking else "", limit.rank):
+            return 0
+        return limit.kbps or math.inf
+
+    def is_unrestricted(self, recipient: Recipient, booking: Booking | None) -> bool:
+        """Whether a household is known to have no cap and no stop. Only then may it have a seat, or use a village."""
         return not (
             time.monotonic() < self._interventions.stopped_at(recipient) + TURNED_AWAY_S
-            or self._interventions[recipient].limit.kbps
-            or (booking and booking.is_in_doubt)
-            or self._unread.may_hide_a_cap(recipient, booking.stream.name if booking else "")
+            or self._unread.may_hide_a_stop(recipient)
+            or self.limit_kbps(recipient, booking) < math.inf
+            or (booking and (booking.is_in_doubt or booking.status is Status.STOPPED))
         )
+
+    async def read_restrictions(self, recipient: Recipient, booking: Booking | None) -> None:
+        """Brings `is_unrestricted` up to date. Raises ClientError."""
+        while self._unread.may_hide_a_stop(recipient) and not (self._startup and self._startup.relay_error):
+            await asyncio.sleep(OWED_AIR_POLL_S)
+        if booking and booking.was_admitted:
+            await self._interventions.read(self._client, booking.name)
 
     async def take_seat(self, place: Place, booking: Booking | None, attendance: Attendance) -> bool | None:
         """Returns None if the relay gives no answer."""
-        if self._startup:
-            await self._startup.listed()
         with suppress(ClientError, TimeoutError):
+            await self.read_restrictions(place.recipient, booking)
+            if not self.is_unrestricted(place.recipient, booking):
+                return False
             async with asyncio.timeout(CHECK_RELAY_S):
-                if booking and booking.was_admitted:
-                    self._interventions.note(await self._client.session(booking.name))
-                return self.may_be_seated(place, booking) and bool((await self._client.take_seat(attendance)).booking)
+                return bool((await self._client.take_seat(attendance)).booking)
         return None
 
     async def watch_relay(self) -> None:
         while True:
-            pause_s = CHECK_FOR_STARTS_EVERY_S if self.relay_shapes and self._starting() else CHECK_RELAY_EVERY_S
+            is_awaited = (self.relay_shapes or self._startup) and self._starting()
+            pause_s = min(CHECK_RELAY_EVERY_S, CHECK_FOR_STARTS_EVERY_S if is_awaited else math.inf)
             with suppress(TimeoutError):
                 async with asyncio.timeout(pause_s):
                     await self._check_is_due.wait()
@@ -141,54 +156,63 @@ class Bookings:
         prefix. So those of another run are stopped only if two searches in a row find that nobody follows them.
         """
         self._startup = Startup()
+        if self.terms.origin:
+            self._unread.await_a_listing()
         unfollowed: set[str] = set()
-        pauses, searches = iter(SWEEP_AFTER_S), 0
+        pauses, searches, first_listed_at = iter(SWEEP_AFTER_S), 0, math.inf
         while True:
             pause_s = min(next(pauses, SWEEP_EVERY_S), SECOND_LOOK_S if unfollowed else math.inf)
-            least_s = min(pause_s, SECOND_LOOK_S)  # A clone needs this time to follow its streams again.
+            # A clone needs `SECOND_LOOK_S` to follow its streams again.
+            least_s = min(
+                pause_s, SECOND_LOOK_S, LEAST_BETWEEN_SEARCHES_S if self._startup and not unfollowed else math.inf
+            )
             await asyncio.sleep(least_s)
             with suppress(TimeoutError):
                 async with asyncio.timeout(pause_s - least_s):
                     await self._may_list_more.wait()
                 pauses = iter(SWEEP_AFTER_S[1:])
             self._may_list_more.clear()
-            listed = await self._listed()
+            listed, knows_names = await self._listed()
             strays = [name for name in listed if name.startswith(self._names.of_this_run)]
             strays += [name for name in unfollowed if listed.get(name) is False]
             stops = [self._stop_stray(name) for name in strays]
             unfollowed = {name for name, is_followed in listed.items() if not is_followed and name not in strays}
-            searches += 1
-            if self._startup:
-                self._startup.are_listed.set()
-                if searches > 1 or not unfollowed:
-                    if stops:
-                        await asyncio.wait(stops, timeout=ROOM_MADE_S)
-                    self._startup.are_stopped.set()
-                    self._startup = None
+            first_listed_at = min(first_listed_at, time.monotonic())
+            searches += knows_names or time.monotonic() > first_listed_at + TURNED_AWAY_S
+            if self._startup and (searches > 1 or (searches and not unfollowed)):
+                if stops:
+                    await asyncio.wait(stops, timeout=ROOM_MADE_S)
+                self._startup.are_stopped.set()
+                self._startup = None
 
     def _stop_stray(self, name: str) -> "asyncio.Task[None]":
         log.info("%s is a stray, and is stopped", name)
         return self._look_last(name, self._client.stop_soon(name, asker_of(name)))
 
-    async def _listed(self) -> dict[str, bool]:
-        """For each of the origin's streams that runs with no booking, whether it is followed."""
+    async def _listed(self) -> tuple[dict[str, bool], bool]:
+        """For each of the origin's streams that runs with no booking, whether it is followed.
+
+        The second result is whether every stream that the listing lacks is known by name. That must hold both before
+        and after the listing, since the relay may have restarted meanwhile.
+        """
         while True:
             with suppress(ClientError):
-                is_complete = self._relay_lists_all
+                asked_at, knew_names, was_complete = time.monotonic(), self._relay_knows_names, self._relay_lists_all
                 sessions = await self._client.sessions(partial=True)
                 break
             await asyncio.sleep(CHECK_RELAY_EVERY_S)
-        listed = {each.stream.name for each in sessions}
-        known = {booking.stream.name for booking in self._running.values()} | self._last_looks.keys()
+        known = {booking.name for booking in self._running.values()} | self._last_looks.keys()
         sessions = [each for each in sessions if self._names.parse(each.stream.name)]
-        sessions = [each for each in sessions if each.stream.name not in known]
         for session in sorted(sessions, key=lambda each: each.stream.name.rpartition("-")[2], reverse=True):
             self._interventions.note(session)
+        await self.check_relay()
+        knows_names, is_complete = knew_names and self._relay_knows_names, was_complete and self._relay_lists_all
         in_use = {booking.recipient for booking in self._running.values()}
         self._interventions.forget_old(in_use)
-        self._unread.note_listing(listed, is_complete, in_use)
-        strays = (each for each in sessions if not (each.grant.state.final or original_of(each.stream.name) in known))
-        return {each.stream.name: each.followed for each in strays}
+        listed = {each.stream.name for each in sessions}
+        self._unread.note_listing(listed, asked_at, in_use, knows_names=knows_names, is_complete=is_complete)
+        strays = (each for each in sessions if not (each.grant.state.final or each.stream.name in known))
+        return {each.stream.name: each.followed for each in strays}, knows_names
 
     def _look_last(self, name: str, stop: "asyncio.Task[None] | None" = None) -> "asyncio.Task[None]":
         """Reads a stream once it has ended, since an operator may have capped or stopped it at the last moment."""
@@ -196,12 +220,14 @@ class Bookings:
         async def look() -> None:
             if stop:
                 await asyncio.wait([stop])
-            async with self._looking:
-                with suppress(ClientError):
-                    if not self.relay_trouble:
-                        self._interventions.note(session := await self._client.session(name))
-                        if session.grant.state.final:
-                            return
+            try:
+                if self.relay_trouble:
+                    raise Unreachable(self.relay_trouble)
+                session = await self._interventions.read(self._client, name)
+                if session is None or session.grant.state.final:
+                    return
+            except ClientError:
+                self._unread.note_unread([name])
             self._may_list_more.set()  # The searches take it over.
 
         task = self._last_looks[name] = asyncio.create_task(look())
@@ -221,8 +247,8 @@ class Bookings:
             self.memory.put(booking.recipient, needs_air)
 
     def note_leaving(self, place: Place) -> None:
-        self._interventions.note_leaving(recipient := Recipient.at(place.address, place.to))
-        self._unread.note_leaving(recipient)
+        self._interventions.note_leaving(place.recipient)
+        self._unread.note_leaving(place.recipient)
 
     def make(
         self,
@@ -234,7 +260,7 @@ class Bookings:
         replaces: Booking | None = None,
     ) -> Booking:
         weight = self.terms.weight_for(audience)
-        its = self._interventions[recipient := Recipient.at(place.address, place.to)]
+        its = self._interventions[recipient := place.recipient]
         name = self._names.new(recipient, its.has_left, is_after_stop=its.stopped_serial >= max(its.resumed_serial, 1))
         match = Match("tcp", source_port=place.server_port, destination=place.address, borrows=Borrowing.FIRST)
         stream = Stream(name, place.to, ladder, asked_at, self.terms.priority, weight, match=match)
@@ -259,3 +285,12 @@ class Bookings:
         await asyncio.gather(*self._running, return_exceptions=True)
         await cancel(list(self._last_looks.values()))
         self.memory.close()
+
+
+def _takes_no_stream(status: RelayStatus) -> bool:
+    """Its other troubles, such as a dead replica, do not keep it from starting a stream with a new name."""
+    works_alone = not status.neighbours and any(link.is_tail for link in status.radio.surveyed_links)
+    cannot_save = (
+        status.disk_failing or status.needs_a_second_disk or not (works_alone or any(status.neighbours.values()))
+    )
+    return bool(status.trouble) and (cannot_save or status.stands_by or not status.takes_starts)

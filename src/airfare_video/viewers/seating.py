@@ -28,7 +28,7 @@ class Seating:
 
     def keep(self, place: Place, booking: Booking | None, titles: Iterable[str]) -> None:
         """Takes or renews a seat when that is due, given the folders of the titles that the household watches."""
-        if self.is_seated and not self._bookings.may_be_seated(place, booking):
+        if self.is_seated and not self._bookings.is_unrestricted(place.recipient, booking):
             self.leave()
             self._on_change()
         if self._asking or not (self.is_seated or self._bookings.meetings):
