@@ -120,7 +120,7 @@ NO_WITNESS = pytest.mark.xfail(
 
 
 @pytest.mark.parametrize("old", ["bB", pytest.param("xbB", marks=NO_WITNESS)])
-def test_after_a_power_cut_seats_are_kept_although_both_ends_of_their_link_have_old_images(old):
+def test_after_a_power_cut_seats_are_kept_although_both_ends_of_their_link_have_old_images(old, is_noticed=False):
     links = [link("hx", channel=2), link("xb", channel=3), link("bB", 0.9), link("aA", 0.9), link("na", channel=4)]
     cut = *(Crash(10, relay) for relay in "hxbBaA"), *(Restart(10.5, relay) for relay in "xbBaA"), Restart(17, "h")
     starts = start(2, "hB", "admitted"), start(10.6, "nA", "newcomer", priority=1)
@@ -128,8 +128,13 @@ def test_after_a_power_cut_seats_are_kept_although_both_ends_of_their_link_have_
     simulation.run_until(1)
     images = simulation.back_up(old)
     simulation.run_until(10.2)
-    simulation.restore(images)
+    simulation.restore(images, is_noticed=is_noticed)
     assert State.PREEMPTED not in [rate.state for rate in rates(simulation.finish(), "admitted")]
+
+
+@pytest.mark.parametrize("old", ["xbB", "xbBaA"])
+def test_a_relay_that_knows_its_store_for_a_restored_backup_does_not_trust_the_seats_in_it(old):
+    test_after_a_power_cut_seats_are_kept_although_both_ends_of_their_link_have_old_images(old, is_noticed=True)
 
 
 def test_a_recovered_stream_that_nobody_follows_does_not_wait_for_its_own_seat():

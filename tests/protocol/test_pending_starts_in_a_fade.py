@@ -176,8 +176,8 @@ def test_with_no_way_round_a_rival_gets_the_same_datagrams_whether_a_start_is_th
 @pytest.mark.parametrize("at", [12.6 + n / 5 for n in range(10)])
 def test_on_the_longest_and_slowest_path_such_an_overload_ends_within_2_s_and_the_higher_rank_runs_within_7_s(at):
     starts = start(0, "ai", "old"), start(10, "ai", "new", priority=5)
-    scenario = mesh(path_that_fades("abcdefghi", "hi", at, 0.8), *starts, control=Control(180, 20), duration_s=25)
+    scenario = mesh(path_that_fades("abcdefghi", "hi", at, 0.8), *starts, control=Control(180, 0), duration_s=25)
     _, lines = kept_promises(scenario)
-    preempted_at = [rate.t for rate in rates(lines, "old") if rate.state is State.PREEMPTED]
-    assert preempted_at[0] < at + 4.5 if rates(lines, "new") else not preempted_at
-    assert all(rate.state is State.ACTIVE and rate.t < at + 7 for rate in rates(lines, "new")[-1:])
+    assert [reply.result for reply in replies(lines)] == [Result.OK, Result.OK]
+    assert next(rate.t for rate in rates(lines, "old") if rate.state is State.PREEMPTED) < at + 4.5
+    assert rates(lines, "new")[-1].state is State.ACTIVE and rates(lines, "new")[-1].t < at + 7

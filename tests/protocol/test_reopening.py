@@ -139,6 +139,14 @@ def test_a_relay_that_came_into_range_while_we_were_off_and_then_died_is_a_new_c
     assert [rates(lines, name)[-1].state for name in ("admitted", "newcomer")] == [State.PREEMPTED, State.ACTIVE]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/seats-that-nobody-knows-of.md")
+def test_the_seats_of_a_relay_that_came_back_into_range_while_we_were_off_are_kept():
+    faults = Crash(20, "a"), Crash(29.9, "b"), Restart(30, "a"), Restart(36, "b")
+    starts = start(0, "bB", "admitted"), start(30.1, "aA", "newcomer", priority=1)
+    hears = (Hearing("a", "b", 1, ((0, 5), (25, 60))),)
+    assert_the_seat_is_kept(mesh([link("aA", 2.5), link("bB", 0.625)], *starts, *faults, hears=hears, duration_s=60))
+
+
 def beside_a_relay_that_left_the_range_and_died(heard, *events):
     faults = start(0, "bB", "admitted"), Crash(19, "b"), Crash(19, "a"), Restart(20, "a")
     links = link("aA", 2.5), link("bB", 0.625)

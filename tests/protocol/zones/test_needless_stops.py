@@ -1,10 +1,12 @@
 """A stream that fits loses its base layer neither to a restart nearby, nor to a ruling that has been withdrawn."""
 
+from itertools import pairwise
+
 import pytest
 
 from airfare.model.stream import State
 from airfare_lab import record
-from airfare_lab.scenario import Crash, Restart
+from airfare_lab.scenario import Control, Crash, Restart, Stop
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Hazards, OneWayLoss
 from tests.protocol.meshes import link, mesh, rates, start
@@ -46,3 +48,14 @@ def test_a_preemption_that_is_withdrawn_while_it_is_in_the_mail_stalls_nobody():
     hazards = Hazards(losses=(OneWayLoss("s", "a", 10, 10.6, 1),))
     lines = Simulation(mesh(links, *starts, duration_s=15), hazards).finish()
     assert State.STALLED not in {rate.state for rate in rates(lines, "s")}
+
+
+@pytest.mark.parametrize("stopped_s", [0.3, 0.6, 0.9, 1.2])
+def test_no_stream_gives_way_for_a_lower_rank_that_was_stopped_just_before_the_fade(stopped_s, at=20):
+    """Five base layers fit after the fade. The sixth's close has seven slow hops to go."""
+    east, west = [*[f"e{n}" for n in range(6)], "hub"], [*[f"w{n}" for n in range(5)], "d"]
+    hops = [*pairwise(east), *pairwise(west), ("hub", "n"), ("hub", "m")]
+    links = [link(("hub", "d"), ((0, 26), (at, 2.728))), *(link(ends, channel=n) for n, ends in enumerate(hops, 2))]
+    starts = [*(start(1 + n / 5, ("w0", "n"), f"s{n}") for n in range(5)), start(10, ("e0", "d"), "last")]
+    lines = Simulation(mesh(links, *starts, Stop(at - stopped_s, "last"), control=Control(150), duration_s=25)).finish()
+    assert all([rate.state for rate in rates(lines, f"s{n}")] == [State.ACTIVE] for n in range(5))

@@ -50,7 +50,8 @@ class Reports:
         else:
             groups = path.route.shares
             why, group = Why.LIMITED, max(groups, key=lambda g: (g.price * groups[g], g.load.kept), default=None)
-        link = next((link.facts for link in path.route.links if group and link in group.links), None)
+        links = (link for part in (path, *path.stream.paths) for link in part.route.links)  # They are judged together.
+        link = next((link.facts for link in links if group and link in group.links), None)
         if group is None or link is None:
             return Cause(Why.BUSY if path.obstacle else why)  # Without one, the path would wait for this zone's answer.
         learned = Learned(round(link.kbps), round(link.guess_kbps)) if link.guess_kbps else None

@@ -34,6 +34,7 @@ class Copies:
         self.disk, self._disk_id, self._rng = disk, disk_id, rng
         self._by_home: dict[str, Copy] = {}
         self._labelled: set[str] = set()
+        self.is_restored = False
         try:
             self.trace = msgpack.decode(disk.image.get(TRACE, b"\x90"), type=Trace)
             self._load()
@@ -81,3 +82,5 @@ class Copies:
             elif value.disk == self._disk_id:
                 copy.id = value.copy
                 self._labelled.add(home)
+            else:
+                self.is_restored = True

@@ -330,7 +330,8 @@ class Books:
         if held:
             path.likely_delay_s = min([each.member.delay_s + each.claim.hop * HOP_S for each in entries])
         path.sending = led.sending if led and is_joined else min(max(map(_layers_sent, entries)), path.held)
-        path.obstacle_elsewhere = Obstacle.NONE if path.sending else Obstacle.BROKEN
+        is_closed = not led and all(entry.is_void for entry in entries)  # so no other stream need give way for it
+        path.obstacle_elsewhere = Obstacle.NONE if path.sending and not is_closed else Obstacle.BROKEN
         if _freed_by_a_cut(record):
             path.sending = min(path.sending, 1)  # The path that takes rulings counts its upper layers.
         self._allocator.set_path(path)
