@@ -4,7 +4,7 @@ import math
 
 import pytest
 
-from airfare.model.stream import Cause, Result, Start, State, Stream, Why
+from airfare.model.stream import Cause, Result, Revise, Start, State, Stream, Why
 from airfare.protocol.constants import SPEED_GAP_S, SPEED_READINGS
 from airfare.protocol.speed import MOST_STREAMS, most_streams_at
 from airfare_lab import record
@@ -139,3 +139,32 @@ def test_a_hub_on_a_two_hundredth_of_a_core_leaves_the_stewards_work_to_another_
     assert simulation.relay("a").status().stewards[1] != "h"
     assert states(lines) == {State.ACTIVE}
     assert sum(simulation.grant(each.stream).kbps for each in starts) > 0.95 * 0.95 * 20_000
+
+
+def two_homes(*events, **more):
+    links = link("ab"), link("ob", channel=2), link("bc", channel=3), link("aw", channel=4)
+    return mesh(links, *events, ladders={"fine": FINE, "huge": ((200_000, 50.0),)}, control=Control(20, 5), **more)
+
+
+def test_a_restarted_relay_keeps_the_places_of_the_streams_that_it_has_forgotten():
+    old = [start(n / 10, "ac", f"old{n}", "fine") for n in range(12)]
+    new = [start(11.5 + n / 10, "oc", f"new{n}", "fine") for n in range(12)]
+    faults = Crash(10, "a"), Crash(10, "b"), Restart(11, "b"), Restart(15, "a")
+    simulation = Simulation(two_homes(*old, *new, *faults, duration_s=30), slowed("b", 32))
+    assert results(simulation.finish()) == [Result.OK] * 12 + [Result.REFUSED] * 12
+    assert {simulation.grant(each.stream).state for each in old} == {State.ACTIVE}
+
+
+@pytest.mark.parametrize("slow", "ob")
+def test_starts_that_are_about_to_be_refused_only_make_one_that_fits_wait(slow):
+    huge = [start(5, "oc", f"huge{n}", "huge") for n in range(12)]
+    simulation = Simulation(two_homes(*huge, start(5.001, "oc", "small", "fine"), duration_s=15), slowed(slow, 32))
+    assert results(simulation.finish()).count(Result.OK) == 1
+    assert simulation.grant("small").state is State.ACTIVE
+
+
+@pytest.mark.parametrize("slow", "abc")
+def test_a_revision_needs_no_further_place(slow):
+    simulation = Simulation(chain(12), slowed(slow, 32))
+    simulation.run_until(8)
+    assert ask(simulation, "a", Revise("s0", FINE[1:], 1.0)).result is Result.OK

@@ -21,7 +21,7 @@ from typing import Protocol, TypeAlias
 
 from airfare.model.stream import MAX_HOPS, DeadEnd, Why
 from airfare.protocol.clock import Alarm, VitalAlarm
-from airfare.protocol.constants import SEAT_S
+from airfare.protocol.constants import RETRY_S, SEAT_S
 from airfare.protocol.flows.constants import FLOWS_PER_STREAM, LONGEST_DROP_S, MAX_FLOWS, UNHEARD_BREAK_S
 from airfare.protocol.flows.flow import Flow
 from airfare.protocol.flows.messages import ASK, OFFER, OPEN, ROUTE, Ask, Offer, Open, Route, Wish, distance_of
@@ -36,7 +36,7 @@ from airfare.protocol.transport.message import Pulse, Topic
 from airfare.protocol.transport.peer import Peer
 from airfare.protocol.transport.peers import Peers
 from airfare.protocol.transport.slots import Slots
-from airfare.protocol.wire import Obstacle, Standing
+from airfare.protocol.wire import Obstacle, Standing, Terms
 from airfare.protocol.wire.packets import unpack
 from airfare.protocol.worklist import Worklist
 
@@ -99,7 +99,9 @@ class Transit:
         self.next_serial = count(1).__next__
         self.max_hops = MAX_HOPS
         self.most_streams = math.inf  # that the relay's processor can cut in time
+        self.has_forgotten_streams: Callable[[], bool] = lambda: False  # which may yet come back after a restart
         self._refused: set[Flow] = set()  # the starts beyond that number, which cost little
+        self._second_look = Alarm(peers.clock, self._reconsider_starts)
         self._next_hop, self._outputs, self._clock = next_hop, outputs, peers.clock
         self._flows: dict[Flow, Wiring] = {}
         self._to_update = Worklist(peers.clock, self.update, vital=True)
@@ -121,7 +123,29 @@ class Transit:
 
     @property
     def takes_starts(self) -> bool:
-        return len(self._flows) - len(self._refused) < self.most_streams
+        return self.most_streams == math.inf or len(self._streams(Standing.ADMITTED)) < self.most_streams
+
+    def _streams(self, least: Standing) -> set[tuple[str, str]]:
+        flows = (flow for flow in self._flows if flow not in self._refused)
+        return {flow.terms.stream for flow in flows if flow.wish.standing >= least}
+
+    def _why_no_room_for(self, start: Terms) -> Why | None:
+        """Only admitted streams are a reason to refuse it. It waits for other starts, and for forgotten streams."""
+        if self.most_streams == math.inf or start.stream in self._streams(Standing.ADMITTED):
+            return None
+        if not self.takes_starts:
+            return Why.TOO_MANY
+        others = self._streams(Standing.APPLYING) - {start.stream}
+        return Why.BUSY if len(others) >= self.most_streams or self.has_forgotten_streams() else None
+
+    def _reconsider_starts(self) -> None:
+        """Has the homes open anew the starts that need wait no longer, to be admitted or refused."""
+        for flow in [each for each in self._flows if each in self._refused and each.turned_away is Why.BUSY]:
+            if self._why_no_room_for(flow.terms) is Why.BUSY:
+                self._second_look.within(RETRY_S)
+            elif not flow.moved:
+                flow.moved = True
+                self.update_soon(flow)
 
     @property
     def carries_streams(self) -> bool:
@@ -136,11 +160,13 @@ class Transit:
         way = next_hop_of(opened, self.peers.name, self._next_hop, self.max_hops)
         flow = Flow(self.peers.name, way.next_hop, opened, ask, sender)
         flow.dead_end, flow.beyond, flow.is_unconfirmed = way.dead_end, way.beyond, way.is_unconfirmed
-        is_full = self.most_streams < math.inf and sender and not self.takes_starts  # A home has asked beforehand.
+        is_a_start = ask.wish.standing is Standing.APPLYING and flow.terms.may_be_turned_down
+        flow.turned_away = self._why_no_room_for(flow.terms) if is_a_start else None
         self._flows[flow] = wiring = Wiring(upstream)
-        if is_full and ask.wish.standing is Standing.APPLYING and flow.terms.may_be_turned_down:
-            flow.turned_away, flow.is_last_relay = Why.TOO_MANY, False
+        if flow.turned_away:
+            flow.is_last_relay = False
             self._refused.add(flow)
+            self._second_look.within(RETRY_S)
         else:
             self._join_link(flow, wiring)
         self.tally.on_changed(flow)
@@ -169,7 +195,7 @@ class Transit:
     def ask(self, flow: Flow, ask: Ask) -> None:
         """Applies a new ask from the hop upstream, or from the home."""
         flow.ask = ask
-        if flow.turned_away is Why.TOO_MANY and ask.wish.standing is Standing.ADMITTED:
+        if flow in self._refused and ask.wish.standing is Standing.ADMITTED:
             flow.moved = True  # It was admitted on an offer from before our restart, so its home must open it anew.
         self.update(flow)
 

@@ -60,6 +60,9 @@ class Debts:
         if self.memory is not Memory.WHOLE:
             self._repayment.within(REPAYMENT_CHECK_S)
 
+    def are_open(self) -> bool:
+        return self.memory is Memory.NONE or (self.memory is Memory.SAVED and any(map(any, self._owed.values())))
+
     def owed_on_link_to(self, peer: Peer) -> tuple[float, float] | None:
         """Streams that our disk has missed on one link may have crossed any other whose far end restarted too."""
         if self.memory is Memory.WHOLE:
