@@ -56,6 +56,21 @@ def test_a_sheet_gives_the_same_households_however_it_was_saved(encoding, newlin
     assert parse_listing(text.getvalue().replace("\r\n", newline).encode(encoding)) == VILLAGE
 
 
+@pytest.mark.parametrize("name", ["#N/A", "#REF!", "#NAME?", "#DIV/0!", "#VALUE!"])
+def test_a_household_whose_name_a_spreadsheet_has_failed_to_find_keeps_its_plan(name):
+    assert [each.name for each in parse_listing(f"{HEAD}{name},10.0.0.1,5,".encode())] == [name]
+
+
+def test_a_quotation_mark_in_a_comment_swallows_no_row():
+    rows = '# Bob said, "keep\nMill,10.64.1.0/24,5,\n# until May"\n'
+    assert [each.name for each in parse_listing(f"{HEAD}{rows}".encode())] == ["Mill"]
+
+
+def test_a_netmask_after_a_space_is_refused():
+    with pytest.raises(BadListing, match="netmask"):
+        parse_listing(f"{HEAD}Mill,10.64.1.0 255.255.255.0,5,".encode())
+
+
 def test_a_row_that_is_commented_out_is_skipped():
     assert parse_listing(f"{HEAD}# Hill,10.0.0.1,5,\n#Mill,10.0.0.2,5,".encode()) == []
 

@@ -219,6 +219,8 @@ class _Reading:
             if "host bits" in str(error):
                 raise ValueError(f"{word} must be one address, or the prefix {ip_network(word, False)}") from None
             raise ValueError(f"{word[:50]!r} is not an address, or a prefix such as 10.64.7.0/24") from None
+        if word.startswith("255.") and not self.is_libreqos:
+            raise ValueError(f"{word} is a netmask. Write the prefix as in 10.64.7.0/24")
         if "%" in word or network.prefixlen == 0:
             raise ValueError(f"{word[:50]!r} cannot be one household's")
         return network

@@ -5,6 +5,7 @@ import io
 import re
 import unicodedata
 from collections.abc import Iterator
+from itertools import chain, islice
 from typing import NamedTuple
 
 
@@ -38,6 +39,7 @@ class _Format(NamedTuple):
     minimums: tuple[str, str]
     link: str
     link_ids: tuple[str, ...] = ()
+    comment: str = "#"  # the pattern with which one begins
 
     @property
     def required(self) -> list[str]:
@@ -45,7 +47,14 @@ class _Format(NamedTuple):
 
 
 _OURS = _Format(
-    "name", ("prefixes",), "weight", "", ("ceiling", "upload ceiling"), ("minimum", "upload minimum"), "plain link"
+    "name",
+    ("prefixes",),
+    "weight",
+    "",
+    ("ceiling", "upload ceiling"),
+    ("minimum", "upload minimum"),
+    "plain link",
+    comment=r"#(?!\d|N/A|NAME\?|[A-Z/0]+!)",  # A name may be "#2 Mill Lane", or a spreadsheet's error such as "#REF!".
 )
 _LIBREQOS = _Format(
     "circuit name",
@@ -75,26 +84,27 @@ def read_sheet(text: str) -> tuple[bool, Iterator[Row]]:
     if comments is None:
         raise BadListing(1, f"the file is empty. Its first line must be: {','.join(_OURS.required)}")
     delimiter = max(",;\t", key=lines[comments].count)  # A spreadsheet chooses it by its user's country.
-    rows = _cells(lines, comments, delimiter)
-    form, headings = _headings(*next(rows, (comments + 1, [])))
-    in_force = ((line, cells) for line, cells in rows if not _is_a_comment(form, cells[0]))
-    return form is _LIBREQOS, (_row(form, headings, line, cells, delimiter) for line, cells in in_force)
+    numbered = islice(enumerate(lines, 1), comments, None)
+    form, headings = _headings(*next(_cells(numbered, delimiter, _LIBREQOS.comment), (comments + 1, [])))
+    rows = _cells(numbered, delimiter, form.comment)
+    return form is _LIBREQOS, (_row(form, headings, line, cells, delimiter) for line, cells in rows)
 
 
-def _is_a_comment(form: _Format, first_cell: str) -> bool:
-    return first_cell.startswith("#") and (form is _LIBREQOS or not first_cell[1:2].isdigit())  # as in "#2 Mill Lane"
+def _cells(lines: Iterator[tuple[int, str]], delimiter: str, comment: str) -> Iterator[tuple[int, list[str]]]:
+    """Yields each row that is no comment and not blank, with the line on which it begins.
 
-
-def _cells(lines: list[str], skipped: int, delimiter: str) -> Iterator[tuple[int, list[str]]]:
-    """Yields each row that is not blank, with the line on which it begins."""
-    reader, line = csv.reader(lines[skipped:], delimiter=delimiter, skipinitialspace=True, strict=True), skipped + 1
-    try:
-        for row in reader:
-            if any(cells := list(map(tidy, row))):
-                yield line, cells
-            line = skipped + reader.line_num + 1
-    except csv.Error as error:
-        raise BadListing(line, f"a quotation mark is missing or misplaced ({error})") from None
+    A comment is not read as CSV, since a quotation mark in it would swallow the rows that follow.
+    """
+    for line, text in lines:
+        if re.match(rf"\s*{comment}", text):
+            continue
+        rest = chain([text], (each for _, each in lines))  # A quoted cell may go on for several lines.
+        try:
+            cells = list(map(tidy, next(csv.reader(rest, delimiter=delimiter, skipinitialspace=True, strict=True))))
+        except csv.Error as error:
+            raise BadListing(line, f"a quotation mark is missing or misplaced ({error})") from None
+        if any(cells) and not re.match(comment, cells[0]):
+            yield line, cells
 
 
 def _headings(line: int, cells: list[str]) -> tuple[_Format, list[str]]:
