@@ -5,12 +5,13 @@ import copy
 import json
 import math
 import time
+from ipaddress import ip_address
 
 import msgspec
 import pytest
 
 from airfare.daemon.config import ConfigError, parse_config, read_tokens
-from airfare.daemon.settings import describe, read_listing
+from airfare.daemon.settings import Settings, describe, read_listing
 from airfare.gate.prices import Curves
 
 CONFIG = """
@@ -97,3 +98,10 @@ def test_a_very_long_number_is_refused_without_trying_every_way_to_split_it(tmp_
     with pytest.raises(ConfigError, match="must be empty, or a number"):
         use(tmp_path, plans=f"name,prefixes,ceiling,weight\nMill,10.64.1.0/24,{'1' * 30_000}x,\n")
     assert time.process_time() - began < 5  # It took 18 s.
+
+
+def test_an_unlisted_private_ipv6_household_is_named_as_the_gate_counts_it(tmp_path):
+    use(tmp_path)
+    (tmp_path / "key").write_text("ab" * 16)
+    settings = Settings(parse_config(f'data_dir = "."{CONFIG}', tmp_path))
+    assert settings.household_at(ip_address("fd00:0:0:7::9")).prefixes == ("fd00:0:0:7::/64",)

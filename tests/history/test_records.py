@@ -2,10 +2,11 @@
 
 import pytest
 
+from airfare.cli.history import _worst_spell_words
 from airfare.gate.records import Records
 from airfare.gate.tree import Figures
 from airfare.history.sums import Subject, Sums, period_of
-from airfare.model.history import OWN_RADIO, Kind
+from airfare.model.history import OWN_RADIO, Kind, Period, Series, Use
 from airfare.model.quotes import PathPrice
 from airfare.model.tree import StatedLink
 from tests.gate.towers import Towers
@@ -72,6 +73,24 @@ def test_the_gain_from_doubling_a_sector_is_near_what_doubling_it_gives(tower_mb
 
     before, after = evening_with(18), evening_with(36)
     assert before.gain_kbps == pytest.approx(after.kbps - before.kbps, abs=2500)
+
+
+def test_a_small_sector_under_a_full_tower_may_gain_what_its_households_would_win_from_the_others():
+    def evening_with(mbps):
+        sectors = StatedLink("north", mbps=mbps, parent="tower"), StatedLink("south", mbps=100, parent="tower")
+        evening = Evening(StatedLink("tower", mbps=20), *sectors)
+        evening.add("north", 4), evening.add("south")
+        evening.record()
+        return evening.use("north")
+
+    before, after = evening_with(4), evening_with(8)
+    assert before.gain_kbps >= 0.95 * (after.kbps - before.kbps) > 3000
+
+
+def test_a_link_that_is_upgraded_later_is_not_said_to_have_faded():
+    full, upgraded = Use(10_000, 10_000, 60, 10_000), Use(0, 40_000)
+    link = Series("north", 60, [Period(0, 60, full, Use()), Period(60, 60, upgraded, Use())])
+    assert _worst_spell_words(link, 0, 60, upward=False).endswith("when it could carry 10 Mbps")
 
 
 def test_doubling_a_tower_gains_no_more_than_its_sectors_have_room_for():

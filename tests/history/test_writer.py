@@ -10,7 +10,7 @@ from types import SimpleNamespace
 import pytest
 
 from airfare.history import recorder
-from airfare.history.reader import NoHistory, Reader, finest_span_s
+from airfare.history.reader import Listed, NoHistory, Reader, finest_span_s
 from airfare.history.recorder import Recorder
 from airfare.history.settings import DAY, HOUR, MINUTE, HistorySettings
 from airfare.history.sums import DOWN, Figure, Subject
@@ -87,6 +87,51 @@ def test_a_damaged_file_is_kept_and_the_history_begins_again(path):
     assert [each.read_bytes() for each in path.parent.glob("damaged-*")] == [b"not a database" * 100]
 
 
+@pytest.mark.parametrize(("span_s", "start"), [(MINUTE, 0), (MINUTE, MINUTE), (HOUR, 0), (DAY, 0)])
+def test_a_damaged_block_costs_only_its_own_period_and_never_reads_as_less_traffic(path, caplog, span_s, start):
+    write(path, [minute(0), minute(1)])
+    with closing(sqlite3.connect(path)) as db, db:
+        period = "SELECT id FROM periods WHERE span = ? AND start = ?"
+        db.execute(f"UPDATE blocks SET data = x'00' WHERE period = ({period})", (span_s, MIDNIGHT + start))
+    write(path, [minute(2), minute(60), minute(1440)])
+    for span, count in (MINUTE, 5), (HOUR, 3), (DAY, 2):
+        assert [each.down.kbps for each in series(path, span).periods] == [2000] * (count - (span == span_s))
+    assert "damaged" in caplog.text and not list(path.parent.glob("damaged-*"))
+
+
+@pytest.mark.parametrize("back_to", [0, 30, 59])
+@pytest.mark.parametrize("settings", [USUAL, HistorySettings(minute_days=0.001)], ids=["minutes kept", "only hours"])
+def test_a_clock_that_is_set_back_changes_nothing_that_was_recorded(path, settings, back_to):
+    write(path, [minute(number, 10) for number in range(62)], settings)
+    before = [series(path, span_s) for span_s in (MINUTE, HOUR, DAY)]
+    write(path, [minute(back_to, 0)], settings)
+    assert [series(path, span_s) for span_s in (MINUTE, HOUR, DAY)] == before
+
+
+def of_listed(path, name, prefixes, others=()):
+    subject, listed = Subject(Kind.HOUSEHOLD, prefixes[0]), Listed(name, prefixes, {*prefixes, *others})
+    return asyncio.run(Reader().series(path, subject, MINUTE, 0, 2 * MIDNIGHT, listed))
+
+
+@pytest.mark.parametrize("prefixes", [["10.64.6.0/24", MILL.key], ["10.64.6.0/24"]], ids=["one more", "another"])
+def test_a_household_whose_first_prefix_has_changed_keeps_its_history(path, prefixes):
+    moved = {Subject(Kind.HOUSEHOLD, prefixes[0]): household("the mill", 3)}
+    write(path, [minute(0, 2), Minute(MIDNIGHT + MINUTE, MINUTE, moved)])
+    assert [each.down.kbps for each in of_listed(path, "the mill", prefixes).periods] == [2000, 3000]
+
+
+def test_a_prefix_that_passes_to_another_household_takes_its_history_and_the_new_name(path):
+    write(path, [minute(0, 2)])
+    bakery, mill = of_listed(path, "the bakery", [MILL.key]), of_listed(path, "the mill", ["10.9.0.0/24"], [MILL.key])
+    assert (bakery.name, bakery.periods[0].down.kbps, mill.periods[0].down.kbps) == ("the bakery", 2000, 0)
+
+
+def test_a_crowded_link_that_was_full_for_a_moment_does_not_hide_one_that_counts(path):
+    links = {NORTH: link("north", 20, 60, 1), Subject(Kind.LINK, "south"): link("south", 9, 5, 100)}
+    write(path, [Minute(MIDNIGHT, MINUTE, links)])
+    assert [each.name for each in asyncio.run(Reader().worst(path, MIDNIGHT, MIDNIGHT + DAY, 1)).links] == ["north"]
+
+
 def test_a_later_format_is_left_as_it_is(path):
     write(path, [minute(0)])
     with closing(sqlite3.connect(path)) as db:
@@ -141,5 +186,5 @@ def test_nothing_is_written_if_no_days_are_kept(path):
 
 def test_a_listed_household_with_no_record_was_idle(path):
     write(path, [minute(0)])
-    idle = asyncio.run(Reader().series(path, Subject(Kind.HOUSEHOLD, "10.9.0.0/24"), MINUTE, 0, 2 * MIDNIGHT, "barn"))
+    idle = of_listed(path, "barn", ["10.9.0.0/24"])
     assert (idle.name, [each.down.kbps for each in idle.periods]) == ("barn", [0])

@@ -131,7 +131,9 @@ def _worst_spell_words(link: Series, since: float, seconds: float, *, upward: bo
     if not full:
         return ""
     worst = min(full, key=lambda each: kbps(each) / max(use(each).households, 1))
-    usual_kbps = max(use(each).limit_kbps or 0 for each in link.periods)
+    usual_kbps = max(
+        use(each).limit_kbps or 0 for each in link.periods if each.at <= worst.at
+    )  # Later, it may be upgraded.
 
     def has_faded(period: Period) -> bool:
         return (use(period).limit_kbps or usual_kbps) < FADED * usual_kbps

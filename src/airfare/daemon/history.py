@@ -6,11 +6,12 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from airfare.daemon.complaints import Complaints, choice_words
 from airfare.daemon.parameters import BadRequest, query_of
 from airfare.daemon.settings import Settings
-from airfare.history.reader import NoHistory, Reader, finest_span_s
+from airfare.history.reader import Listed, NoHistory, Reader, finest_span_s
 from airfare.history.settings import DAY
 from airfare.history.sums import Subject
 from airfare.model.history import BusiestHour, Kind, Series, Worst
@@ -28,26 +29,30 @@ class History:
     async def of_household(self, request: web.Request) -> Series:
         if len(found := await self._complaints.find(request.query.get("search", ""))) != 1:
             raise BadRequest(choice_words(found), "search")
-        name, prefix = found[0].name, found[0].prefixes[0]
-        is_listed = prefix in self._settings.households.by_prefix
-        return await self._series(request, Subject(Kind.HOUSEHOLD, prefix), name if is_listed else None)
+        name, prefixes, everyones = found[0].name, found[0].prefixes, self._settings.households.by_prefix
+        listed = Listed(name, prefixes, everyones) if prefixes[0] in everyones else None
+        return await self._series(request, Subject(Kind.HOUSEHOLD, prefixes[0]), listed)
 
     async def of_link(self, request: web.Request) -> Series:
         return await self._series(request, Subject(Kind.LINK, request.query.get("link", "")))
 
     async def worst(self, request: web.Request) -> Worst:
+        """A household has the name under which its prefix is listed now."""
         with self._file() as path:
-            return await self._reader.worst(path, *_times_of(request, WEEK), query_of(request, "count") or WORST_COUNT)
+            found = await self._reader.worst(path, *_times_of(request, WEEK), query_of(request, "count") or WORST_COUNT)
+        listed = self._settings.households.by_prefix
+        named = [replace(each, name=listed[each.key].name) if each.key in listed else each for each in found.households]
+        return replace(found, households=named)
 
     async def busiest_hour(self, request: web.Request) -> BusiestHour:
         with self._file() as path:
             return await self._reader.busiest_hour(path, *_times_of(request, WEEK))
 
-    async def _series(self, request: web.Request, subject: Subject, idle_name: str | None = None) -> Series:
+    async def _series(self, request: web.Request, subject: Subject, listed: Listed | None = None) -> Series:
         since, until = _times_of(request, DAY)
         span_s = finest_span_s(self._settings.config.history, time.time(), since, until)
         with self._file() as path:
-            return await self._reader.series(path, subject, span_s, since, until, idle_name)
+            return await self._reader.series(path, subject, span_s, since, until, listed)
 
     @contextmanager
     def _file(self) -> Iterator[Path]:

@@ -17,6 +17,7 @@ from airfare.daemon.config import Config, ConfigError, Tokens, load_config, read
 from airfare.daemon.files import replace_durably
 from airfare.gate.libreqos import NETWORK_FILE
 from airfare.gate.listing import MAX_BYTES, BadListing, Contents, parse_listing
+from airfare.gate.settings import OTHERS
 from airfare.model.households import Households, ListedHousehold
 from airfare.model.status import SettingsStatus
 from airfare.model.tree import StatedTree
@@ -61,6 +62,8 @@ class Settings:
         gate = self.config.gate
         if known := self.households.at(address) or (gate and gate.household_at(address)):
             return known
+        if gate and address.version == 6 and (other := OTHERS.household_at(address)):  # as the gate counts it
+            return other
         own = ip_network(address.packed)
         return ListedHousehold(str(own.network_address), (str(own),))
 

@@ -152,15 +152,16 @@ def _free_kbps(group: Group) -> float:
 
 def doubling_gain_kbps(group: Group, curves: Curves) -> float:
     """At best its price falls to nothing. The other prices on its households' paths still hold them back then, and so
-    does the room that is left on the links before it. It assumes that those households would take all that they got.
+    do the links before it, of which they could win the others' shares. It assumes that they would take all they got.
     """
     load, gain_kbps = group.load, _room_kbps(group)
     paid = load.paid / load.held_kbps if load.held_kbps else group.path_price
     if paid > group.price:
-        gain_kbps = min(gain_kbps, load.kbps * (curves.film_kbps(paid - group.price) / curves.film_kbps(paid) - 1))
+        growth = max(kbps(paid - group.price) / kbps(paid) for kbps in (curves.film_kbps, curves.download_kbps))
+        gain_kbps = min(gain_kbps, load.kbps * (growth - 1))
     cost, nearer = group.cost, group.parent
     while nearer:
-        gain_kbps = min(gain_kbps, _free_kbps(nearer) / cost)
+        gain_kbps = min(gain_kbps, max((_room_kbps(nearer) - nearer.all_streams_kbps) / cost - load.kbps, 0))
         cost, nearer = cost * nearer.cost, nearer.parent
     return gain_kbps
 

@@ -4,10 +4,12 @@ A thread fetches the rows, and they are unpacked a few in each turn of the loop.
 """
 
 import asyncio
+import logging
 import sqlite3
+import time
 import zlib
 from collections import Counter, defaultdict
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Collection, Container, Sequence
 from contextlib import asynccontextmanager, closing
 from dataclasses import dataclass, field
 from operator import add
@@ -17,7 +19,9 @@ from typing import Any, NamedTuple
 from airfare.history.settings import DAY, HOUR, SPANS, HistorySettings
 from airfare.history.sums import ACTIVITIES, BLOCK, WAYS, WIDTH, Figure, Packed, Subject, period_of
 from airfare.history.writer import check_format
-from airfare.model.history import Activities, BusiestHour, Kind, Series, Sufferer, Worst
+from airfare.model.history import Activities, BusiestHour, Kind, Period, Series, Sufferer, Worst
+
+log = logging.getLogger(__name__)
 
 MOST_PERIODS = 1500  # in a series, which is a day by the minute
 MOST_HOURS = 8 * 24  # from which the worst are added up. A longer time is added up from its days
@@ -48,6 +52,18 @@ class _Named(NamedTuple):
     name: str
 
 
+class Listed(NamedTuple):
+    """A household as it is listed today."""
+
+    name: str
+    prefixes: Collection[str]
+    everyones: Container[str]  # the prefixes of all that are listed
+
+    def was(self, recorded: _Named) -> bool:
+        has_moved = recorded.name == self.name and recorded.key not in self.everyones
+        return recorded.kind == Kind.HOUSEHOLD and (recorded.key in self.prefixes or has_moved)
+
+
 @dataclass
 class _Total:
     figures: list[float] = field(default_factory=lambda: [0.0] * WIDTH)
@@ -62,20 +78,23 @@ class Reader:
         self._one_at_a_time = asyncio.Lock()
 
     async def series(
-        self, path: Path, subject: Subject, span_s: int, since: float, until: float, idle_name: str | None = None
+        self, path: Path, subject: Subject, span_s: int, since: float, until: float, listed: Listed | None = None
     ) -> Series:
-        """With `idle_name`, the subject is known to exist, and has been idle if it has no record."""
+        """A `listed` household may have been recorded under other addresses. If under none, it has been idle."""
         async with self._reading(path) as file:
             subjects = await file.subjects()
-            number = next((number for number, each in subjects.items() if each[:2] == subject), None)
-            if number is None and idle_name is None:
+            numbers = [n for n, each in subjects.items() if each[:2] == subject or (listed and listed.was(each))]
+            if not (numbers or listed):
                 raise NoHistory(f"the history has no {subject.kind} {subject.key}")
-            block, place = divmod(NO_BLOCK * BLOCK if number is None else number, BLOCK)
-            periods = []
-            async for start, seconds, packed in file.blocks(block, span_s, since, until):
-                figures, causes = packed.row(place) if packed else ([0.0] * WIDTH, {})
-                periods.append(period_of(start, seconds, figures, causes, file.name_of))
-            return Series(subjects[number].name if number else idle_name or "", span_s, periods)
+            records: list[dict[int, Period]] = []
+            for block, place in (divmod(number, BLOCK) for number in numbers or [NO_BLOCK * BLOCK]):
+                records.append({})
+                async for start, seconds, packed in file.blocks(block, span_s, since, until):
+                    figures, causes = packed.row(place) if packed else ([0.0] * WIDTH, {})
+                    records[-1][start] = period_of(start, seconds, figures, causes, file.name_of)
+            whole = (start for start in records[0] if all(start in each for each in records))
+            periods = [max((each[start] for each in records), key=_traffic_kbps) for start in whole]
+            return Series(listed.name if listed else subjects[numbers[0]].name, span_s, periods)
 
     async def worst(self, path: Path, since: float, until: float, count: int) -> Worst:
         span_s = HOUR if until - since <= MOST_HOURS * HOUR else DAY
@@ -92,14 +111,7 @@ class Reader:
                 total = period_of(first, seconds, totals[number].figures, totals[number].causes, file.name_of)
                 return Sufferer(subjects[number].key, subjects[number].name, total, totals[number].worst[1])
 
-            return Worst(
-                span_s,
-                seconds,
-                *(
-                    [each for each in map(sufferer, ranked[kind]) if each.total.worse.congested_s >= LEAST_CONGESTED_S]
-                    for kind in Kind
-                ),
-            )
+            return Worst(span_s, seconds, *(list(map(sufferer, ranked[kind])) for kind in Kind))
 
     async def busiest_hour(self, path: Path, since: float, until: float) -> BusiestHour:
         async with self._reading(path) as file:
@@ -129,7 +141,7 @@ class Reader:
                 raise NoHistory("this relay has no history. A gate writes its first within a minute of its start")
             try:
                 yield _File(path)
-            except (sqlite3.Error, zlib.error) as error:
+            except sqlite3.Error as error:
                 raise NoHistory(f"the history cannot be read: {error}") from error
 
 
@@ -155,8 +167,12 @@ class _File:
     async def blocks(
         self, number: int, span_s: int, since: float, until: float
     ) -> AsyncIterator[tuple[int, float, Packed | None]]:
+        """Leaves out the periods in which the block is damaged, as nothing is known of those."""
         for count, row in enumerate(map(_Row._make, await self.fetch(ONE_BLOCK, number, span_s, since, until)), 1):
-            yield row.start, row.seconds, Packed(row.data, row.seconds) if row.data else None
+            try:
+                yield row.start, row.seconds, Packed(row.data, row.seconds) if row.data else None
+            except zlib.error:
+                log.warning("%s is damaged at %s, so some figures are left out", self._path, time.ctime(row.start))
             if count % TURN_ROWS == 0:
                 await asyncio.sleep(0)
 
@@ -172,17 +188,21 @@ class _File:
 async def _suffering(
     file: _File, subjects: dict[int, _Named], span_s: int, since: float, until: float
 ) -> dict[int, float]:
-    """By subject, for those that suffered at all."""
+    """By subject, for those that were congested for long enough to count."""
     suffering: dict[int, float] = {}
     for block, numbers in _by_block([*subjects]).items():
-        sums = {kind: [0.0] * BLOCK for kind in {subjects[number].kind for number in numbers}}
+        figures = {Figure.CONGESTED_S, *(SUFFERING[subjects[number].kind] for number in numbers)}
+        sums = {way + figure: [0.0] * BLOCK for way in WAYS for figure in figures}
         async for _, _, packed in file.blocks(block, span_s, since, until):
             if packed is None:
                 continue
-            for kind in sums:
-                down, up = (packed.column(way + SUFFERING[kind]) for way in WAYS)
-                sums[kind] = list(map(add, sums[kind], map(add, down, up)))
-        suffering |= {number: each for number in numbers if (each := sums[subjects[number].kind][number % BLOCK])}
+            for column in sums:
+                sums[column] = list(map(add, sums[column], packed.column(column)))
+        for number in numbers:
+            place, figure = number % BLOCK, SUFFERING[subjects[number].kind]
+            congested_s = max(round(sums[way + Figure.CONGESTED_S][place], 1) for way in WAYS)
+            if congested_s >= LEAST_CONGESTED_S and (total := sum(sums[way + figure][place] for way in WAYS)):
+                suffering[number] = total
     return suffering
 
 
@@ -198,6 +218,10 @@ async def _totals(file: _File, kinds: dict[int, Kind], span_s: int, since: float
                 total.causes.update(causes)
                 total.worst = max(total.worst, (sum(figures[way + SUFFERING[kinds[number]]] for way in WAYS), start))
     return totals
+
+
+def _traffic_kbps(period: Period) -> float:
+    return period.down.kbps + period.up.kbps
 
 
 def _by_block(numbers: Sequence[int]) -> dict[int, list[int]]:

@@ -24,6 +24,7 @@ log = logging.getLogger(__name__)
 
 FORMAT = 1
 RESERVE_BYTES = 64 * 2**20  # that are left free on the disk, for the ledger
+OVERLAP_S = 6  # by which the samples of a period may outlast it. More means that the clock has been set back.
 MOST_DROPPED = 60  # periods of one length in one write, so that a shorter setting makes no large transaction
 SCHEMA = f"""
     PRAGMA auto_vacuum = FULL;
@@ -56,6 +57,7 @@ class _OpenPeriod:
     start: int
     seconds: float
     blocks: dict[int, Block] = field(default_factory=dict)
+    damaged: set[int] = field(default_factory=set)  # These blocks stay so, since a new one would give too low a mean.
 
 
 class Writer:
@@ -75,9 +77,19 @@ class Writer:
             raise OSError(errno.ENOSPC, f"its disk has under {RESERVE_BYTES >> 20} MB free")
         try:
             with self._connect() as db:
+                periods = {span_s: self._period_at(db, span_s, minute.at) for span_s in SPANS}
+                if any(
+                    each.seconds and each.seconds + minute.seconds > span + OVERLAP_S for span, each in periods.items()
+                ):
+                    log.warning(
+                        "%s is recorded already, and is left as it is. Is the clock right?", time.ctime(minute.at)
+                    )
+                    db.rollback()
+                    self._open.clear()
+                    return
                 blocks = self._blocks_of(db, minute)
-                for span_s in SPANS:
-                    self._add(db, span_s, minute, blocks)
+                for span_s, period in periods.items():
+                    _add(db, period, minute.seconds, blocks)
                     self._drop_old(db, span_s, math.ceil(settings.kept_s(span_s) / span_s))
         except sqlite3.Error as error:
             self.close()
@@ -125,17 +137,11 @@ class Writer:
             known = self._subjects[subject] = number, name, day
         return known[0]
 
-    def _add(self, db: sqlite3.Connection, span_s: int, minute: Minute, blocks: dict[int, Block]) -> None:
-        start = int(minute.at // span_s * span_s)
+    def _period_at(self, db: sqlite3.Connection, span_s: int, at: float) -> _OpenPeriod:
+        start = int(at // span_s * span_s)
         if span_s not in self._open or self._open[span_s].start != start:
             self._open[span_s] = _load(db, span_s, start)
-        period = self._open[span_s]
-        period.seconds += minute.seconds
-        for number, block in blocks.items():
-            period.blocks.setdefault(number, Block()).add(block)
-        db.execute("UPDATE periods SET seconds = ? WHERE id = ?", (period.seconds, period.id))
-        for number, block in period.blocks.items():
-            db.execute("REPLACE INTO blocks VALUES (?, ?, ?)", (period.id, number, block.pack(period.seconds)))
+        return self._open[span_s]
 
     def _drop_old(self, db: sqlite3.Connection, span_s: int, count: int) -> None:
         """The period that has just begun is kept beside the whole ones."""
@@ -151,6 +157,15 @@ def check_format(db: sqlite3.Connection) -> None:
         raise sqlite3.NotSupportedError("a later version of airfare has written it")
 
 
+def _add(db: sqlite3.Connection, period: _OpenPeriod, seconds: float, blocks: dict[int, Block]) -> None:
+    period.seconds += seconds
+    for number in blocks.keys() - period.damaged:
+        period.blocks.setdefault(number, Block()).add(blocks[number])
+    db.execute("UPDATE periods SET seconds = ? WHERE id = ?", (period.seconds, period.id))
+    for number, block in period.blocks.items():
+        db.execute("REPLACE INTO blocks VALUES (?, ?, ?)", (period.id, number, block.pack(period.seconds)))
+
+
 def _load(db: sqlite3.Connection, span_s: int, start: int) -> _OpenPeriod:
     """A period has been begun before if the gate has restarted, or the clock has been set back."""
     db.execute("INSERT OR IGNORE INTO periods (span, start, seconds) VALUES (?, ?, 0)", (span_s, start))
@@ -159,8 +174,7 @@ def _load(db: sqlite3.Connection, span_s: int, start: int) -> _OpenPeriod:
     for number, data in db.execute("SELECT number, data FROM blocks WHERE period = ?", (period.id,)).fetchall():
         try:
             period.blocks[number] = Packed(data, period.seconds).unpack()
-        except zlib.error as error:
-            damage = sqlite3.DatabaseError(f"a block is damaged: {error}")
-            damage.sqlite_errorcode = sqlite3.SQLITE_CORRUPT
-            raise damage from error
+        except zlib.error:
+            log.error("the history is damaged at %s, and has lost some figures of that period", time.ctime(start))
+            period.damaged.add(number)
     return period
