@@ -1,6 +1,7 @@
 """What a booking needs of each link, and when it is refused."""
 
-from airfare.daemon.rooms import most_booked_kbps, objection, rooms_for
+from airfare.daemon import rooms
+from airfare.daemon.rooms import free_kbps, most_booked_kbps, rooms_for, streams_kbps
 from airfare.model.bookings import Booking, Meeting
 from airfare.model.households import Households, ListedHousehold
 from airfare.model.tree import StatedLink, StatedTree
@@ -21,6 +22,10 @@ HOUSEHOLDS = Households([ListedHousehold("", (f"10.64.{n}.0/24",), link=link) fo
 def booking(viewers, kbps=1000, since=0, until=10, pools=()):
     meeting = Meeting(("198.51.100.0/24",), kbps, viewers, since, until)
     return Booking(meeting, rooms_for(meeting, HOUSEHOLDS, pools))
+
+
+def objection(new, others, tree, bases_kbps):
+    return rooms.objection(new, free_kbps(new.meeting, others, tree), streams_kbps(tree, bases_kbps))
 
 
 def test_each_link_has_room_for_the_dearest_viewers_that_could_be_behind_it():

@@ -2,7 +2,7 @@
 
 import socket
 from contextlib import suppress
-from datetime import datetime, timedelta
+from datetime import datetime
 from ipaddress import ip_network
 from typing import Annotated
 
@@ -10,7 +10,7 @@ import msgspec
 import typer
 
 from airfare.calls import HOME, AsJson, Home, Token, call, fail
-from airfare.cli.times import COMING_EXAMPLES, parse_time, span_words
+from airfare.cli.times import COMING_EXAMPLES, meeting_times, span_words
 from airfare.model.bookings import Booking, Meeting
 from airfare.model.words import rate_words
 
@@ -40,15 +40,15 @@ def add(
 ) -> None:
     """Book a meeting. It is refused if a link could not carry all the viewers that may be behind it."""
     try:
-        earliest = datetime.now() - timedelta(hours=min(hours, 12))  # The meeting may have begun already.
-        since = datetime.now() if at == "now" else parse_time(at, datetime.now(), coming_after=earliest)
-        times = {"since": int(since.timestamp()), "until": int((since + timedelta(hours=hours)).timestamp())}
+        since, until = meeting_times(at, hours, datetime.now())
     except (ValueError, OverflowError):
         fail(f"--at: expected now, or a time such as {COMING_EXAMPLES}")
     sources = sorted({prefix for each in source or () for prefix in _prefixes(each)})
     known_by = {"sources": sources, "title": title, "priority": priority}
     try:
-        meeting = msgspec.convert(known_by | {"kbps": 1000 * mbps, "viewers": viewers} | times, Meeting)
+        meeting = msgspec.convert(
+            known_by | {"kbps": 1000 * mbps, "viewers": viewers, "since": since, "until": until}, Meeting
+        )
     except msgspec.ValidationError as error:
         fail(str(error).replace("`$.", "`"))
     _show(call(relay, token, lambda client: client.book(name, meeting, one_disk=one_disk)), as_json)

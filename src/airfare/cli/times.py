@@ -26,6 +26,17 @@ def parse_time(text: str, now: datetime, *, coming_after: datetime | None = None
     raise ValueError(f"{day} is not a day")
 
 
+def meeting_times(text: str, hours: float, now: datetime) -> tuple[int, int]:
+    """Returns its start and its end as Unix times. Raises ValueError.
+
+    A meeting that would be on at present has begun already, if that was today or within the last 12 hours.
+    """
+    recently = min(now - timedelta(hours=12), datetime.combine(now, time()) - timedelta(seconds=1))
+    earliest = max(datetime.fromtimestamp(now.timestamp() - 3600 * hours), recently)
+    since = (now if text == "now" else parse_time(text, now, coming_after=earliest)).timestamp()
+    return int(since), int(since + 3600 * hours)
+
+
 def span_words(since: float, until: float) -> str:
     first, last = datetime.fromtimestamp(since), datetime.fromtimestamp(until)
     return f"from {first:%a %d %b %H:%M} to {last:{'%H:%M' if last.date() == first.date() else '%a %d %b %H:%M'}}"

@@ -5,7 +5,7 @@ import math
 import socket
 import struct
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
-from contextlib import asynccontextmanager, contextmanager, nullcontext
+from contextlib import asynccontextmanager, contextmanager, nullcontext, suppress
 from functools import partial
 from time import monotonic, time
 from typing import Self, TypeVar
@@ -342,6 +342,8 @@ class Client:
 
     def _failure(self, status: int, answer: bytes) -> ClientError:
         if status >= 500 or status in PASSING_STATUSES:
+            with suppress(msgspec.DecodeError):
+                return Unreachable(msgspec.json.decode(answer, type=Problem).error)
             if (reply := _as_reply(answer)) is None and status in (502, 503, 504):
                 return BadGateway(f"{self.url} answered HTTP {status}, so its relay may be down")
             kind = Busy if reply and reply.cause == BUSY.cause else Unreachable

@@ -1,53 +1,58 @@
-"""A gateway's bookings: the API's routes for them, their file, and the room that is kept for them.
+"""A gateway's bookings: how they are judged and saved, the room that is kept for them, and their seats.
 
 Room is kept from the streams of the API from the moment of booking, so none is ever evicted for it. Households use it
-until the meeting's viewers do.
+until the meeting's viewers do. A booking is judged against the streams, and its room is given to the relay, in one turn
+of the event loop. So each start is either counted against the booking, or judged with the room in place.
 """
 
 import asyncio
 import logging
 import time
-from collections.abc import Iterable
-from pathlib import Path
+from collections import defaultdict
+from collections.abc import AsyncIterator, Mapping
+from contextlib import asynccontextmanager, suppress
+from functools import cache
 
-import msgspec
-from aiohttp import web
-from msgspec import Struct
-
-from airfare.daemon.files import replace_durably
-from airfare.daemon.parameters import BadRequest, name_of, read_body
-from airfare.daemon.rooms import most_booked_kbps, objection, rooms_for
-from airfare.daemon.seats import Seats
+from airfare.daemon.old_bookings import read_old_bookings, retire_old_bookings
+from airfare.daemon.parameters import BadRequest
+from airfare.daemon.rooms import free_kbps, most_booked_kbps, objection, rooms_for, streams_kbps
+from airfare.daemon.seats import Holder, Seats
 from airfare.daemon.setbacks import address_of
 from airfare.daemon.settings import Settings
+from airfare.daemon.shell import Shell
+from airfare.gate.settings import OTHERS
 from airfare.model.bookings import MAX_BOOKINGS, Attendance, Booking, Meeting, Seat
+from airfare.model.households import Households
+from airfare.protocol.constants import DISK_RETRY_S, REQUEST_S
 from airfare.radio.base import Radio
 from airfare.radio.settings import LinuxSettings
+from airfare.tasks import running_tasks
 
 log = logging.getLogger(__name__)
 
-FILE = "bookings.json"
-TIDY_S = 1.0
-
-
-class _Saved(Struct, frozen=True):
-    changes: int = 0  # Of two disks' copies, the one with more is the later.
-    bookings: dict[str, Booking] = {}
+BOOKED, SEATED, MOVED = "booked/", "seated/", "moved"  # in the store. The last says that `bookings.json` has been read
+MAX_SAVED = 2 * MAX_BOOKINGS  # One that seems to have ended stays until there are more, as the clock may be wrong.
+TIDY_S, READY_POLL_S = 1.0, 0.1
+GATE_RESTART_S = 10.0  # for which seats are renewed while no gate shapes, since a stream might be refused
+SEAT_SAVE_S = 2.0  # for which a new seat waits for the disk
+UNSURE = "the change could not be saved yet. It will take effect once the disk works, unless the relay restarts first"
 
 
 class Bookings:
-    """The methods that take a request raise BadRequest, and must not be cancelled."""
+    """`listed`, `book` and `cancel` raise BadRequest. With the status 400 nothing has changed."""
 
-    def __init__(self, settings: Settings, radio: Radio) -> None:
-        self._settings, self._radio = settings, radio
-        self._paths = [each / FILE for each in settings.config.data_dirs]
-        self._saved, self._damage = _load(self._paths)
-        if self._damage:
-            log.error("no booking holds, because %s", self._damage)
-        self._pending: dict[str, Booking] = {}
-        self._kept: list[Booking] = []  # for which the radio keeps room
-        self._changing, self._seats = asyncio.Lock(), Seats()
-        self._keep_room()
+    def __init__(self, settings: Settings, radio: Radio, shell: Shell) -> None:
+        self._settings, self._radio, self._shell, self._records = settings, radio, shell, shell.records
+        self._saved = self._records.take(BOOKED, Booking)
+        self._unsaved: dict[str, Booking | None] = {}  # the change that is being written
+        self._has_moved_old = bool(self._records.take(MOVED, bool))
+        self._damage = "" if self._has_moved_old else self._move_old_bookings()
+        self._changing, self._seats = asyncio.Lock(), Seats(self._record_seat)
+        self._shaped_at = time.monotonic()
+        for holder in self._records.take(SEATED, Holder).values():
+            self._seats.keep(time.monotonic(), holder)
+        self._kept = list(self._coming().values())  # for which the radio keeps room
+        self._radio.keep_room(most_booked_kbps(self._kept, time.time()))
 
     def listed(self) -> dict[str, Booking]:
         if self._damage:
@@ -55,111 +60,220 @@ class Bookings:
         return self._coming()
 
     def meeting_now(self) -> dict[str, Meeting]:
-        return {name: each.meeting for name, each in self._coming().items() if each.meeting.since <= time.time()}
+        now = time.time()
+        return {
+            name: each.meeting for name, each in self._saved.items() if each.meeting.since <= now < each.meeting.until
+        }
 
     def seated_by_senders(self) -> tuple[Meeting, ...]:
         return tuple(each for each in self.meeting_now().values() if not each.sources)
 
-    def seat(self, attendance: Attendance, *, takes_newcomers: bool) -> Seat:
-        """A seat gives nothing to a household that is behind no stated link, or while no gate shapes.
-
-        One that has a seat keeps it through a gate's restart, since a stream might be refused.
-        """
-        is_wanted = takes_newcomers or self._seats.has(attendance.to)
-        if not is_wanted or self.on_the_way_to(attendance.to) is None:
-            return Seat()
-        return self._seats.take(time.monotonic(), self.meeting_now(), attendance)
-
-    def seated(self) -> dict[str, list[str]]:
-        return self._seats.addresses(self.meeting_now())
+    def seated(self, meetings: Mapping[str, Meeting]) -> dict[str, list[str]]:
+        return self._seats.addresses(meetings)
 
     def on_the_way_to(self, to: str) -> str | None:
         way = self._settings.households.way_to(address) if (address := address_of(to)) else ()
         links = {f"link {link.name}" for link in way}
-        return next((name for name, each in self._coming().items() if links & each.rooms_kbps.keys()), None)
+        return next(
+            (name for name, each in self._coming().items() if not each.rooms_kbps.keys().isdisjoint(links)), None
+        )
 
     async def run(self) -> None:
-        while True:
-            await asyncio.sleep(TIDY_S)
-            self._seats.forget_lapsed(time.monotonic())
-            self._keep_room()
+        async with running_tasks(self._keep_saving()):
+            while True:
+                await asyncio.sleep(TIDY_S)
+                self._note_gate()
+                self._seats.forget_lapsed(time.monotonic())
+                async with self._changing:
+                    await self._keep_room()
 
-    async def book(self, request: web.Request) -> dict[str, Booking]:
-        name, meeting, config = name_of(request), await read_body(request, Meeting), self._settings.config
+    async def seat(self, attendance: Attendance) -> Seat:
+        """A seat gives nothing to a household that is behind no stated link, or while no gate shapes.
+
+        A new seat is saved, so that a restart gives it to nobody else. But a disk that fails turns no viewer away.
+        """
+        household, is_shaping = self._household_at(attendance.to), self._note_gate()
+        if household is None or self.on_the_way_to(attendance.to) is None:
+            return Seat()
+        is_renewal = self._seats.has(household)
+        if not (is_shaping or (is_renewal and time.monotonic() < self._shaped_at + GATE_RESTART_S)):
+            return Seat()
+        seat = self._seats.take(time.monotonic(), self.meeting_now(), attendance, household)
+        if seat.booking and not (is_renewal or self._shell.disk_trouble):
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._records.save(), SEAT_SAVE_S)
+        return seat
+
+    async def book(self, name: str, meeting: Meeting, *, one_disk: bool) -> dict[str, Booking]:
+        """A repeat is judged and saved again, since the tree may have changed, and only one disk may have it."""
+        config = self._settings.config
         if not (config.gate and isinstance(config.radio, LinuxSettings)) or config.radio.observe_only:
             raise BadRequest("only a relay with a gate that shapes takes bookings", "bookings")
-        if not (config.one_disk or config.second_data_dir or request.query.get("one_disk") in ("1", "true")):
+        if not (config.one_disk or config.second_data_dir or one_disk):
             raise BadRequest("it would be saved on this relay's disk alone. Agree to that with --one-disk", "one_disk")
         if meeting.until <= time.time():
             raise BadRequest("that time has passed", "until")
-        async with self._changing:
-            households, pools = (
-                self._settings.households,
-                [half.prefix for each in config.pools for half in each.halves],
-            )
-            new = Booking(meeting, await asyncio.to_thread(rooms_for, meeting, households, pools))
-            if name in self.listed() and self.listed()[name].meeting == meeting:
-                return {name: self.listed()[name]}
-            self._check(name, new)
-            await self._save(self.listed() | {name: new})
+        async with self._one_change():
+            coming = self._coming()
+            if name in coming and coming[name].meeting != meeting:
+                raise BadRequest("another booking has that name. Cancel it first", "name")
+            if name not in coming and len(coming) >= MAX_BOOKINGS:
+                raise BadRequest(f"a relay keeps at most {MAX_BOOKINGS} bookings", "bookings")
+            new = await self._admit(name, meeting, coming)
+            ended = sorted(self._saved.keys() - {name, *coming}, key=lambda each: self._saved[each].meeting.until)
+            surplus = max(len({name, *self._saved}) - MAX_SAVED, 0)
+            await self._save({name: new} | dict.fromkeys(ended[:surplus]))
             return {name: new}
 
-    async def cancel(self, request: web.Request) -> dict[str, Booking]:
-        """Returns the booking, or nothing if there was none."""
-        async with self._changing:
-            name, rest = name_of(request), self.listed()
-            cancelled = {name: rest.pop(name)} if name in rest else {}
-            if cancelled:
-                await self._save(rest)
+    async def cancel(self, name: str) -> dict[str, Booking]:
+        """Returns the booking, or nothing if there was none. It is saved either way, as an earlier try may not be."""
+        async with self._one_change():
+            cancelled = {name: self._saved[name]} if name in self._saved else {}
+            await self._save({name: None})
             return cancelled
 
-    def _check(self, name: str, new: Booking) -> None:
-        others = self.listed()
-        if name in others:
-            raise BadRequest("another booking has that name. Cancel it first", "name")
-        if len(others) >= MAX_BOOKINGS:
-            raise BadRequest(f"a relay keeps at most {MAX_BOOKINGS} bookings", "bookings")
-        if clash := next((other for other, each in others.items() if each.meeting.overlaps(new.meeting)), None):
-            raise BadRequest(f"the booking {clash} has some of the same addresses at the same time", "sources")
-        if words := objection(new, others.values(), self._settings.households.tree, self._radio.stated_bases_kbps()):
-            raise BadRequest(f"it does not fit, because {words}", "viewers")
-
-    async def _save(self, bookings: dict[str, Booking]) -> None:
-        """The room is kept while the disk works, so that no stream is admitted into it meanwhile."""
-        saved, self._pending = _Saved(self._saved.changes + 1, bookings), bookings
-        self._keep_room()
+    @asynccontextmanager
+    async def _one_change(self) -> AsyncIterator[None]:
         try:
-            for path in self._paths:
-                await asyncio.to_thread(replace_durably, path, msgspec.json.encode(saved))
-            self._saved = saved
-        except OSError as error:
-            raise BadRequest(f"the change could not be saved: {error.strerror}", "bookings") from error
-        finally:
-            self._pending = {}
-            self._keep_room()
+            async with asyncio.timeout(REQUEST_S), self._changing:
+                self.listed()
+                if self._unsaved and not await self._finish_change():
+                    raise BadRequest(
+                        "an earlier change could not be saved yet, and this one must wait", "bookings", 503
+                    )
+                if trouble := self._shell.disk_trouble:
+                    raise BadRequest(f"the change could not be saved, since {trouble}. Nothing has changed", "bookings")
+                yield
+        except TimeoutError as error:
+            words = UNSURE if self._unsaved else "the relay is busy, or does not know all of its streams yet. Ask again"
+            raise BadRequest(words, "bookings", 503) from error
+
+    async def _admit(self, name: str, meeting: Meeting, coming: dict[str, Booking]) -> Booking:
+        """Judges a booking, and keeps its room. The caller must begin to save it before the loop turns again."""
+        households, config = self._settings.households, self._settings.config
+        pools = [half.prefix for each in (*config.pools, *OTHERS.households) for half in each.halves]
+        others = {other: each for other, each in coming.items() if other != name}
+        held_kbps = coming[name].rooms_kbps if name in coming else {}
+
+        def prepare() -> tuple[Booking, dict[str, float], dict[str, float]]:
+            if clash := next((other for other, each in others.items() if each.meeting.overlaps(meeting)), None):
+                raise BadRequest(f"the booking {clash} has some of the same addresses at the same time", "sources")
+            new = Booking(meeting, rooms_for(meeting, households, pools))
+            rooms_kbps = most_booked_kbps([*others.values(), _either(new, coming.get(name))], time.time())
+            return new, free_kbps(meeting, others.values(), households.tree), rooms_kbps
+
+        new, unbooked_kbps, rooms_kbps = await asyncio.to_thread(prepare)
+        taken_kbps = await self._streams_kbps(households)
+        # Streams may have filled all but the room that it has already, so they count only where it needs more.
+        taken_kbps = {
+            air: kbps for air, kbps in taken_kbps.items() if new.rooms_kbps.get(air, 0) > held_kbps.get(air, 0)
+        }
+        if words := objection(new, unbooked_kbps, taken_kbps):
+            raise BadRequest(f"it does not fit, because {words}", "viewers")
+        self._kept = [*coming.values(), new]
+        self._radio.keep_room(rooms_kbps)
+        return new
+
+    async def _streams_kbps(self, households: Households) -> dict[str, float]:
+        """What the admitted streams take of each link and channel, at the very moment at which this returns."""
+
+        @cache
+        def last_link_to(to: str) -> str | None:
+            way = households.way_to(address) if (address := address_of(to)) else households.tree.way(to)
+            return way[-1].name if way else None
+
+        relay, tree = self._shell.relay, households.tree
+        by_tail = dict(await self._shell.slices.map(lambda link: (link.tail, link.name), tree.links.values()))
+        while True:
+            if relay.knows_all_streams:
+                await self._shell.slices.map(last_link_to, {each.to for each in relay.admitted_bases()})
+                if relay.knows_all_streams:
+                    break
+            await asyncio.sleep(READY_POLL_S)
+        bases_kbps = defaultdict[str, float](float)
+        for base in relay.admitted_bases():
+            if link := by_tail.get(base.next_hop or "") or last_link_to(base.to):
+                bases_kbps[link] += base.kbps
+        return streams_kbps(tree, bases_kbps)
+
+    async def _save(self, change: dict[str, Booking | None]) -> None:
+        self._unsaved = change
+        for name, booking in change.items():
+            self._records.put(BOOKED + name, booking)
+        if not await self._finish_change():
+            raise BadRequest(UNSURE, "bookings", 503)
+        await self._keep_room()
+
+    async def _finish_change(self) -> bool:
+        change = self._unsaved
+        if not await self._records.save():
+            return False
+        if change is self._unsaved:
+            self._unsaved = {}
+            for name, booking in change.items():
+                old = self._saved.pop(name, None)
+                if booking:
+                    self._saved[name] = booking
+                if not (old and booking and old.meeting == booking.meeting):
+                    self._seats.forget_booking(name)
+        return True
+
+    async def _keep_saving(self) -> None:
+        while not await self._finish_change():
+            await asyncio.sleep(DISK_RETRY_S)
+        if self._has_moved_old:
+            await asyncio.to_thread(retire_old_bookings, self._settings.config.data_dirs)
+        while True:
+            await asyncio.sleep(DISK_RETRY_S)
+            await self._finish_change()
+
+    async def _keep_room(self) -> None:
+        """Lets go of the room of bookings that have ended or gone. That of a change in doubt stays as it is."""
+        if not self._unsaved and (wanted := list(self._coming().values())) != self._kept:
+            self._radio.keep_room(await asyncio.to_thread(most_booked_kbps, wanted, time.time()))
+            self._kept = wanted
 
     def _coming(self) -> dict[str, Booking]:
-        return {name: each for name, each in self._saved.bookings.items() if each.meeting.until > time.time()}
+        now = time.time()
+        return {name: each for name, each in self._saved.items() if each.meeting.until > now}
 
-    def _keep_room(self) -> None:
-        if (wanted := list((self._coming() | self._pending).values())) != self._kept:
-            self._kept = wanted
-            self._radio.keep_room(most_booked_kbps(wanted, time.time()))
-
-
-def damage_in(data_dirs: Iterable[Path]) -> str:
-    """Says why the bookings cannot be read, if they cannot."""
-    return _load([each / FILE for each in data_dirs])[1]
-
-
-def _load(paths: list[Path]) -> tuple[_Saved, str]:
-    """Also returns why no copy can be read, if there is one. It is then left as it is."""
-    copies, damage = [], ""
-    for path in paths:
+    def _move_old_bookings(self) -> str:
+        """Returns why they cannot be read, if they cannot."""
         try:
-            copies.append(msgspec.json.decode(path.read_bytes(), type=_Saved))
-        except (FileNotFoundError, NotADirectoryError):
-            pass
-        except (OSError, ValueError) as error:
-            damage = f"{path} cannot be read ({error}). Restore or delete it, and restart the relay"
-    return max(copies, key=lambda each: each.changes, default=_Saved()), "" if copies else damage
+            found = read_old_bookings(self._settings.config.data_dirs)
+        except ValueError as error:
+            log.error("no booking holds, because %s", error)
+            return str(error)
+        if found is not None:
+            self._saved = found | self._saved
+            for name, booking in self._saved.items():
+                self._records.put(BOOKED + name, booking)
+            self._records.put(MOVED, True)
+            self._has_moved_old = True
+        return ""
+
+    def _household_at(self, to: str) -> str | None:
+        """Returns its first prefix. It finds households as the gate does."""
+        if (address := address_of(to)) is None:
+            return None
+        pools = self._settings.config.gate or OTHERS
+        found = self._settings.households.at(address) or pools.household_at(address) or OTHERS.household_at(address)
+        return found.prefixes[0] if found else None
+
+    def _note_gate(self) -> bool:
+        """Returns whether a gate shapes."""
+        gate = self._shell.gate.status
+        if is_shaping := gate is not None and gate.running and not (gate.report.trouble or gate.report.observes):
+            self._shaped_at = time.monotonic()
+        return is_shaping
+
+    def _record_seat(self, holder: Holder, is_seated: bool) -> None:
+        self._records.put(f"{SEATED}{holder.household} {holder.booking}", holder if is_seated else None)
+
+
+def _either(new: Booking, old: Booking | None) -> Booking:
+    """Has room for both, since either may be what a restart finds."""
+    rooms_kbps = old.rooms_kbps if old else {}
+    return Booking(
+        new.meeting, rooms_kbps | {air: max(kbps, rooms_kbps.get(air, 0)) for air, kbps in new.rooms_kbps.items()}
+    )

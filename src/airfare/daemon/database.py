@@ -3,6 +3,7 @@
 import sqlite3
 import zlib
 from collections.abc import Mapping
+from contextlib import suppress
 from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
@@ -37,10 +38,22 @@ def read(db: sqlite3.Connection) -> Content:
         raise ValueError(verdict)
     rows = {}
     for key, value, checksum in db.execute("SELECT key, value, checksum FROM saved"):
-        if not (isinstance(key, str) and isinstance(value, bytes) and checksum == _checksum(key, value)):
+        if not _is_sound(key, value, checksum):
             raise ValueError(f"{key!r} fails its checksum")
         rows[key] = value
     return Content(number, rows)
+
+
+def salvage(db: sqlite3.Connection, prefix: str) -> dict[str, bytes]:
+    """Reads through the index and then without it, since the damage may be in either."""
+    rows, db.text_factory = {}, lambda text: text.decode(errors="replace")
+    for table in "saved", "saved NOT INDEXED":
+        with suppress(sqlite3.Error):
+            query = f"SELECT key, value, checksum FROM {table} WHERE key >= ? AND key < ?"
+            for key, value, checksum in db.execute(query, (prefix, prefix + "\U0010ffff")):
+                if _is_sound(key, value, checksum):
+                    rows[key] = value
+    return rows
 
 
 def prepare(db: sqlite3.Connection) -> None:
@@ -71,6 +84,10 @@ def commit(db: sqlite3.Connection, changes: Mapping[str, bytes | None]) -> None:
 
 def code_of(error: sqlite3.Error) -> int:
     return getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF
+
+
+def _is_sound(key: object, value: object, checksum: object) -> bool:
+    return isinstance(key, str) and isinstance(value, bytes) and checksum == _checksum(key, value)
 
 
 def _checksum(key: str, value: bytes) -> int:

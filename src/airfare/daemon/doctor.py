@@ -16,7 +16,6 @@ import aiohttp
 import msgspec
 
 from airfare import __version__
-from airfare.daemon.bookings import damage_in
 from airfare.daemon.config import (
     DATA_DIR,
     EXAMPLE,
@@ -30,6 +29,7 @@ from airfare.daemon.config import (
     read_tokens,
 )
 from airfare.daemon.health import ONE_DISK, unheard
+from airfare.daemon.old_bookings import damage_in
 from airfare.daemon.permissions import check_permissions
 from airfare.daemon.settings import describe, read_listing
 from airfare.daemon.setup import service_user

@@ -65,6 +65,9 @@ class Mirror:
         self._open_both(self._later, self._rows)
         self._rows = {}
 
+    def salvage(self, prefix: str) -> Rows:
+        return self._copies[1].salvage(prefix) | self._copies[0].salvage(prefix)
+
     def set_aside(self) -> None:
         for index, store in enumerate(self._copies):
             if index != self._absent:

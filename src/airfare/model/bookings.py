@@ -1,9 +1,13 @@
 """A rate that an operator has reserved for each viewer of a meeting."""
 
+from collections.abc import Iterable
 from ipaddress import ip_network
-from typing import Annotated
+from itertools import pairwise
+from sys import intern
+from typing import Annotated, TypeAlias
 
 from msgspec import Meta, Struct
+from msgspec.structs import force_setattr
 
 from airfare.model.stream import Name, Prefix
 
@@ -14,6 +18,21 @@ SEAT_S = 30.0  # for which a household keeps its seat after the last sign that i
 UnixTime = Annotated[float, Meta(ge=0, le=1e11)]
 Priority = Annotated[int, Meta(ge=-(2**31), lt=2**31)]
 TitleName = Annotated[str, Meta(max_length=MAX_TITLE_LENGTH, description="its folder at the origin")]
+Span: TypeAlias = tuple[int, int]
+"""A range of addresses as numbers, without its end. Those of IPv6 come after all of IPv4."""
+
+
+def spans_of(prefixes: Iterable[str]) -> list[Span]:
+    """Returns the addresses in these prefixes as ranges that are in order, and do not touch."""
+    networks = map(ip_network, prefixes)
+    blocks = (((each.version << 129) + int(each.network_address), each.num_addresses) for each in networks)
+    spans: list[Span] = []
+    for first, count in sorted(blocks):
+        if spans and first <= spans[-1][1]:
+            spans[-1] = spans[-1][0], max(spans[-1][1], first + count)
+        else:
+            spans.append((first, first + count))
+    return spans
 
 
 class Attendance(Struct, frozen=True, forbid_unknown_fields=True):
@@ -52,8 +71,8 @@ class Meeting(Struct, frozen=True, forbid_unknown_fields=True):
         """Whether a packet could belong to both."""
         if self.until <= other.since or other.until <= self.since:
             return False
-        theirs = list(map(ip_network, other.sources))
-        return any(own.overlaps(each) for own in map(ip_network, self.sources) for each in theirs)
+        spans = sorted(spans_of(self.sources) + spans_of(other.sources))
+        return any(first < end for (_, end), (first, _) in pairwise(spans))
 
     def covers(self, attendance: Attendance) -> bool:
         if self.title is not None:
@@ -64,3 +83,7 @@ class Meeting(Struct, frozen=True, forbid_unknown_fields=True):
 class Booking(Struct, frozen=True):
     meeting: Meeting
     rooms_kbps: dict[str, float]  # that are kept for it, by names such as `link north` and `channel 36`
+
+    def __post_init__(self) -> None:
+        """Bookings share these names, of which each can have thousands."""
+        force_setattr(self, "rooms_kbps", {intern(name): kbps for name, kbps in self.rooms_kbps.items()})

@@ -13,7 +13,7 @@ no start can take the airtime that the stream will need when it resumes.
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from functools import partial
 from itertools import count
@@ -117,6 +117,9 @@ class Transit:
         self._outlasting: dict[Flow, float] = {}  # the flows that go on beside a silent neighbour, and until when
         self._patience = VitalAlarm(peers.clock, self._lose_patience)
         self._orphans: dict[tuple[str, str], list[Flow]] = {}  # by stream
+
+    def __iter__(self) -> Iterator[Flow]:
+        return iter(self._flows)
 
     def __len__(self) -> int:
         return len(self._flows)

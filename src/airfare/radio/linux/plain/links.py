@@ -198,9 +198,6 @@ class PlainLinks:
             if way and self._interface(way):
                 self._scout.search(way, towers[0][1])
 
-    def bases_kbps(self) -> dict[str, float]:
-        return {self._stated.name_of(tail): use.base_kbps for tail, use in self.uses.items()}
-
     def doubts(self, now: float) -> Doubts:
         return self._scout.doubts(now)
 
