@@ -64,3 +64,8 @@ def test_volumes_of_one_disk_are_one_disk(tmp_path, elsewhere, sysfs, known_by, 
 def test_a_folder_that_lies_in_memory_is_no_disk(tmp_path, elsewhere):
     assert "in memory" in shared_disk(tmp_path, elsewhere / "stick")
     assert "in memory" in shared_disk(elsewhere, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, reason="a tmpfs that is mounted on the folder itself passes for a disk")
+def test_a_tmpfs_is_no_disk_even_where_it_is_mounted_on_the_folder(tmp_path):
+    assert shared_disk(tmp_path, Path("/dev/shm"))

@@ -217,7 +217,8 @@ def test_a_seat_lasts_through_a_gates_restart_but_not_its_death(folders, clock):
 def test_the_gate_is_told_of_seats_only_at_meetings_that_it_is_told_of(folders, clock, monkeypatch):
     async def story(town):
         town.hear_gate()
-        assert await town.book("council", wanted := meeting(in_days=0)) == 200
+        wanted = meeting(in_days=0)
+        assert await town.book("council", wanted) == 200
         assert await seats_of(town, "10.64.1.2") == [True]
         clock.time = partial(next, iter([wanted.until - 0.001]), wanted.until)
         town.radio.arriving_prefixes = frozenset

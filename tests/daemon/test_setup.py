@@ -7,7 +7,8 @@ from typer.testing import CliRunner
 
 from airfare import __version__
 from airfare.cli import app
-from airfare.daemon.config import NEW_RELAY_FILE, Tokens, load_config, read_keys, read_tokens
+from airfare.daemon.config import Tokens, load_config, read_keys, read_tokens
+from airfare.daemon.store import NEW_RELAY_FILE
 from airfare.model.summary import Location
 from airfare.radio.settings import InterfaceSettings
 

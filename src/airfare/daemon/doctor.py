@@ -28,6 +28,7 @@ from airfare.daemon.config import (
     read_token,
     read_tokens,
 )
+from airfare.daemon.devices import shared_disk
 from airfare.daemon.health import ONE_DISK, unheard
 from airfare.daemon.old_bookings import damage_in
 from airfare.daemon.permissions import check_permissions
@@ -68,6 +69,8 @@ def examine(path: Path) -> Iterator[Finding]:
         yield from check_network(config.radio, [pool.prefix for pool in pools if not pool.uploads_to])
     yield _clock()
     yield from map(_disk, config.data_dirs)
+    if config.second_data_dir and (trouble := shared_disk(*config.data_dirs)):
+        yield Finding(Level.FAIL, "disk", trouble, "The relay takes no change until each folder has a disk of its own.")
     yield from _daemon(config)
     yield from _hidden_senders(config)
 

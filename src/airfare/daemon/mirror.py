@@ -41,6 +41,10 @@ class Mirror:
     def has_no_room(self) -> bool:
         return any(each.has_no_room for each in self._copies)
 
+    @property
+    def is_restored(self) -> bool:
+        return any(each.is_restored for each in self._copies)
+
     def read(self) -> Rows:
         """Returns the later copy. If neither has anything, it raises what either would raise alone."""
         found = [_rows_or_error(each) for each in self._copies]

@@ -10,8 +10,8 @@ import tomllib
 from collections.abc import Sequence
 from pathlib import Path
 
-from airfare.daemon.config import EXAMPLE, NEW_RELAY_FILE, Config, parse_config
-from airfare.daemon.store import FILES
+from airfare.daemon.config import EXAMPLE, Config, parse_config
+from airfare.daemon.store import FILES, NEW_RELAY_FILE
 from airfare.errors import UserError
 
 SERVICE_USER = "airfare"

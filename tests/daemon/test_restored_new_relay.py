@@ -1,0 +1,36 @@
+"""A backup from before a relay was first ready does not make it new again."""
+
+import asyncio
+import shutil
+import time
+from contextlib import closing
+
+import pytest
+
+from airfare.daemon.shell import Shell, Tally
+from airfare.daemon.store import NEW_RELAY_FILE, Store
+from airfare.protocol.ports import Link, Survey
+from airfare.radio.base import Enforcer
+from tests.daemon.gateways import Tails, simulate
+
+
+async def becomes_ready(folder):
+    with closing(Store(folder)) as store:
+        claims = {"trust_disk": False, "is_new": (folder / NEW_RELAY_FILE).exists(), "saves_alone": True}
+        shell = Shell("town", [bytes(32)], store, Tails(None), Enforcer(), Tally(), abandon_after_s=300, **claims)
+        shell.surveyed(Survey({"north": Link(1000, 900_000, is_tail=True)}, frozenset()))
+        shell.start()
+        await asyncio.sleep(30)
+        shell.end()
+        return shell.relay.lists_all
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_the_mark_of_a_new_relay_counts_only_in_the_folder_in_which_it_was_made(tmp_path, is_restored):
+    with closing(Store(folder := tmp_path / "bench")) as store:
+        store.load()
+    (folder / NEW_RELAY_FILE).touch()
+    if is_restored:
+        time.sleep(0.02)  # Birth times have the grain of the kernel's tick.
+        folder = shutil.copytree(folder, tmp_path / "roof")
+    assert [simulate(becomes_ready(folder)) for _ in range(2)] == [not is_restored] * 2
