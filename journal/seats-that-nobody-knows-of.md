@@ -11,7 +11,7 @@
 
 **What waiting would take.**
 
-- For the second case, every start would wait until the debts lapse whenever any neighbour stays off after a power cut. That is over the 10 s of an answer, and `test_a_start_is_admitted_in_time_although_a_relay_that_sent_no_stream_stays_off_after_a_power_cut` forbids it. [Trusting no disk at all](what-waiting-would-cost.md) was measured earlier.
+- For the second case, every start would wait until the debts lapse whenever any neighbour stays off after a power cut. That is over the 10 s of an answer, and `test_a_start_is_admitted_in_time_although_a_relay_that_sent_no_stream_stays_off_after_a_power_cut` forbids it. [Trusting no disk at all](bugs/what-waiting-would-cost.md) was measured earlier.
 - For the third, every start would wait for over 10 s after any restart of a relay on its route, since the rival need never have been heard before.
 - For the fourth, a dead relay's last seats would keep starts out for ever.
 
