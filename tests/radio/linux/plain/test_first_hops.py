@@ -7,6 +7,7 @@ import signal
 import pytest
 
 from airfare.client import Sender
+from airfare.model.marks import MARKS
 from airfare.model.stream import DeadEnd, Result, State, Why
 from airfare.model.words import cause_words
 from tests.daemon.disks import mounted_disk
@@ -19,7 +20,7 @@ from tests.radio.linux.plain.chains import (
     takes,
     watch,
 )
-from tests.radio.linux.roofs import LADDER, PATIENCE_S, TOP, at_the_top, start, stream, wait
+from tests.radio.linux.roofs import LADDER, PATIENCE_S, PORT, TOP, Marks, at_the_top, start, stream, wait, wall
 from tests.radio.linux.traffic import until
 
 pytestmark = pytest.mark.realtime
@@ -202,3 +203,23 @@ def test_a_route_through_a_plain_router_is_not_given_the_capacity_of_an_unused_d
     roofs.wire("a", "b")
     start_relays(roofs, "AB")
     only_one_fits(roofs, "b", "b")
+
+
+@pytest.mark.parametrize("gap", ["is left the other way round", "clears marks"])
+def test_a_stream_keeps_the_base_layers_mark_beyond_a_gap_that(roofs, gap):
+    chain(roofs, "apbc")
+    if gap == "clears marks":
+        wall(roofs["p"].namespace, "forward priority 0", "ip dscp set 0")
+    else:
+        roofs.wire("a", "q"), roofs.wire("q", "b")
+        roofs.route("bqa")
+    start_relays(roofs, "BC")
+    roofs["a"].start_relay()
+
+    async def story(client):
+        async with at_the_top(client, "news", roofs["c"].v4):
+            ends = roofs["a"].namespace, roofs["c"].namespace, roofs["c"].v4
+            await Marks(roofs.stack, *ends, PORT).comes_to_keep(MARKS[0])
+            assert await Marks(roofs.stack, *ends, PORT + 1).arriving(MARKS[0]) == [0]
+
+    roofs.play("a", story)

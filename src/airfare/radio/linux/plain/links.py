@@ -206,7 +206,9 @@ class PlainLinks:
 
     def inlets(self) -> list[Inlet]:
         """Plain routers pass on whatever their households have marked, so none of these is trusted."""
-        return [Inlet(name, each.settings.name, b"", is_trusted=False) for name, each in self.exits.items()]
+        return [
+            Inlet(name, each.settings.name, b"", is_trusted=False, is_plain=True) for name, each in self.exits.items()
+        ]
 
     def status(self, now: float) -> RadioStatus:
         fenced = {name for name, each in self._links.items() if each.limit_kbps and self._needs_a_fence(each)}

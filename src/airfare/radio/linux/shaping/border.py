@@ -5,6 +5,9 @@ only observes, or a router that has no relay, passes on whatever its households 
 only on the way to the destination of a stream that comes by that neighbour, and only up to the rate that such streams
 have reserved. Others are cleared.
 
+A stream that has crossed a gap may come by any interface, and a router there may have cleared its marks. Its layers
+can then no longer be told apart, so all of its grant counts as a base layer.
+
 A neighbour is known by the MAC address that its beacons give, and by the one with which they arrive. Those differ
 behind a bridged radio that rewrites addresses: see `macs.py`.
 """
@@ -72,8 +75,9 @@ def _checking(inlets: Sequence[Inlet], crossings: Sequence[Crossing]) -> Ruleset
     for link, streams in sorted(by_link.items()):
         name = f"link{zlib.crc32(repr(link).encode()):08x}"
         senders = [each for each in inlets if each.relay == link[0]]
-        allowed += _arrivals(ruleset, name, senders, f"jump {name}")
-        ruleset |= _allowances(name, streams)
+        is_a_gap = any(each.is_plain for each in senders)
+        allowed += [f"jump {name}"] if is_a_gap else _arrivals(ruleset, name, senders, f"jump {name}")
+        ruleset |= _allowances(name, streams, restores_marks=is_a_gap)
     passing = [
         f"iifname != {MESH} accept",
         f"oifname != {MESH} accept",
@@ -100,7 +104,7 @@ def arriving_by(name: str, verdict: str) -> list[str]:
     return [f"iifname . ether saddr @{name}_macs {verdict}", f"iifname @{name}_tunnels {verdict}"]
 
 
-def _allowances(name: str, streams: Sequence[Crossing]) -> Ruleset:
+def _allowances(name: str, streams: Sequence[Crossing], *, restores_marks: bool) -> Ruleset:
     """Only layered streams have the base layer's mark. Borrowers' marks claim no priority, so they need no limit."""
     lent = [flow.destination for each in streams if each.borrows and (flow := _flow_of(each))]
     flows = [(each.port, flow.destination) for each in streams if (flow := _flow_of(each))]
@@ -113,7 +117,9 @@ def _allowances(name: str, streams: Sequence[Crossing]) -> Ruleset:
         sets[f"{name}_lent{version}"] = NamedSet.of_prefixes(version, lent)
         rules.append(f"{header} dscp {BORROWING_MARK}-{FILM_MARK} {header} daddr @{name}_lent{version} accept")
         upper = f"{min(MARKS[1:])}-{max(MARKS[1:])}"
-        rules.append(f"{header} dscp {MARKS[0]} {header} daddr . udp dport @{name}_base{version} jump {name}_base")
+        is_layered = f"{header} daddr . udp dport @{name}_base{version}"
+        rules += [f"{header} dscp 0 {is_layered} {header} dscp set {MARKS[0]}"] * restores_marks
+        rules.append(f"{header} dscp {MARKS[0]} {is_layered} jump {name}_base")
         rules.append(f"{header} dscp {upper} {header} daddr @{name}_upper{version} jump {name}_upper")
     chains = {
         name: Chain(rules),
