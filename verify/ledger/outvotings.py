@@ -1,5 +1,6 @@
 """Random stories in which the only good copy of a change is on a neighbour that is off."""
 
+from airfare.model.stream import NEW_NUMBER
 from airfare.protocol.ledger.book import Verdict
 from verify.ledger.machines import seated
 from verify.ledger.stories import Story
@@ -55,6 +56,8 @@ class Overriding(Story):
         for _ in range(rng.randint(0, 2)):
             self._override_with(savers)
         world.ask("h", world.request("cap", "fixed"))
+        self._unsent = world.request("cap", "fixed")
+        self._unsent = self._unsent._replace(number=world.attempt("h", self._unsent).number or NEW_NUMBER)
         world.spoil("h", backup, is_noticed=rng.random() < 0.5)
         self._restart_with_others("h", set())
         if replicas := seated(world.live("h")):
@@ -75,6 +78,7 @@ class Overriding(Story):
         stands = bool(old and old.cap[1] == cap.value)
         world.expect(stands == (reply.verdict is not Verdict.OVERRIDDEN), True, "a trusted disk's cap is lost")
         world.expect(bool(new and new.cap[1] == new_cap.value), True, "a trusted disk's cap is lost")
+        world.check_that_every_request_ends([self._unsent])
 
     def _override_with(self, savers: frozenset[str]) -> None:
         """The history that will be lost has had a `--trust-disk` too."""

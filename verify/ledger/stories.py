@@ -56,6 +56,7 @@ class Story:
         self._check_the_join()
         world.clone().check_one_neighbour_is_enough(rng.choice(world.nodes))
         world.check_nothing_is_lost([reply.receipt for seen in self.seen for reply in seen.values() if reply.receipt])
+        world.clone().check_that_every_request_ends(list(filter(None, self.pending)))
         world.clone().check_sudden_deaths(copy(rng))
         if len(world.nodes) >= 5:
             world.clone().check_a_power_cut(copy(rng), others_restart=False)

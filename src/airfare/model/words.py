@@ -70,6 +70,8 @@ def reply_words(name: str, reply: Reply) -> str:
     if reply.grant is not None and reply.result not in RESULTS:
         return f"{name} is {grant_words(reply.grant)}"
     outcome = f"{name} {RESULTS.get(reply.result, 'has been stopped')}"
+    if reply.waits_for:
+        return f"{outcome}: its home waits for the disks of {', '.join(reply.waits_for)}"
     booked = f". Room on its way is kept for the booking {reply.booking}" if reply.booking else ""
     return f"{outcome}: {cause_words(reply.cause)}{booked}" if reply.cause else outcome
 

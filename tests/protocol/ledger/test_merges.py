@@ -67,6 +67,15 @@ def test_a_stale_copy_brings_back_no_stream_that_only_redirects_know_of():
     assert (listing(simulation, 170), in_doubt(simulation, 170)) == ({}, set())
 
 
+def test_the_doubt_that_a_stale_copy_brings_ends_once_every_relay_is_up():
+    simulation = a_stale_copy_returns()
+    simulation.run_until(170)
+    simulation.add(*restart(170, simulation.relay("h").status().missing_voters))
+    simulation.run_until(175)
+    simulation.add(*restart(175, [name for name, host in simulation.hosts.items() if host.relay is None]))
+    assert (listing(simulation, 185), in_doubt(simulation, 185)) == ({}, set())
+
+
 def test_a_stopped_stream_that_a_stale_copy_brings_back_never_runs():
     simulation = a_stale_copy_returns()
     assert all(served(simulation, t) == {} for t in range(161, 199))

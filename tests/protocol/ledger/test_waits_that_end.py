@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from airfare.model.stream import NEW_NUMBER, Cap, Refresh, Result, Revise, Show, Start, State, Stop, Stream
+from airfare.model.words import reply_words
 from airfare.protocol.relay import Relay
 from airfare.protocol.sessions import constants
 from airfare_lab.scenario import Crash, Restart
@@ -137,3 +138,20 @@ def test_a_home_that_cannot_write_resumes_its_streams_after_each_restart_and_con
         assert ask(simulation, "h", Cap("film", 500, NEW_NUMBER)).result is Result.UNAVAILABLE
     simulation.run_until(100)
     assert confirmed(simulation, Cap("film", 500)).grant.kbps == 500
+
+
+@pytest.mark.parametrize(
+    ("faults", "full_until", "awaited"),
+    [
+        (crash(10, "xd"), 0, ("d", "x")),
+        ([*crash(10, "hxd"), *restart(11, "hd")], 0, ("x",)),
+        ([], 99, ("h",)),
+    ],
+    ids=["dead replicas", "a power cut", "a full disk"],
+)
+def test_a_request_that_waits_names_the_disks_that_it_waits_for(faults, full_until, awaited):
+    hazards = Hazards(disks=(DiskTrouble("h", 10, full_until, DiskState.FULL),) if full_until else ())
+    simulation = Simulation(star("xd", *STARTS, *faults), hazards)
+    simulation.run_until(15)
+    assert (reply := ask(simulation, "h", Stop("stopped"))).waits_for == awaited
+    assert reply_words("stopped", reply).endswith(", ".join(awaited))
