@@ -13,7 +13,7 @@
 
 A write that fails may be on one disk, and an undo can fail too. So the change is repeated until it is saved, its answer is 503, and other changes wait. Room is kept for both outcomes meanwhile.
 
-No reading of the clock can prove that a booking has ended. Deleting one that the relay saw end was tried on paper, and fails when the clock is a few hours ahead. So up to 128 are kept. A clock that is behind then keeps room for meetings that are over, until it is right again.
+No reading of the clock can prove that a booking has ended. Deleting one that the relay saw end was tried on paper, and fails when the clock is a few hours ahead. So up to 128 are kept. That first brought a new fault: a clock that was set back would have evicted streams for meetings that were over. So the store also records that a booking has given up its room, and it gets that back only while no stream has it. The bookings of a restored or damaged store are treated likewise, since they may have been cancelled.
 
 In a separate file, bookings outlived damage to the store. So a damaged store's bookings that still pass their checksums are kept.
 

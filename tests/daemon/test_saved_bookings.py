@@ -11,13 +11,14 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from airfare.daemon import api, bookings, mirror
+from airfare.daemon import api, bookings, keeping, mirror
 from airfare.daemon.bookings import GATE_RESTART_S, MAX_SAVED
 from airfare.daemon.old_bookings import FILE, damage_in
 from airfare.daemon.parameters import BadRequest
 from airfare.daemon.store import FILES, Store
 from airfare.model.bookings import Attendance
 from airfare.model.gate import GateAnswer, GateReport
+from airfare.model.stream import Result, State, Stop
 from tests.daemon.gateways import DAY_S, gateway, meeting, simulate, until
 
 OLD_FILE = (Path(__file__).parents[1] / "releases/bookings-4.0.0.json").read_bytes()
@@ -43,6 +44,7 @@ def clock(monkeypatch):
     """Puts the clocks of the bookings ahead."""
     ahead = SimpleNamespace(s=0, time=lambda: time.time() + ahead.s, monotonic=lambda: time.monotonic() + ahead.s)
     monkeypatch.setattr(bookings, "time", ahead)
+    monkeypatch.setattr(keeping, "time", ahead)
     return ahead
 
 
@@ -140,6 +142,42 @@ def test_the_bookings_that_ended_first_give_way_once_there_are_many(folders, clo
     run(folders[:1], story)
     clock.s = 0
     assert set(run(folders[:1], listing)) == {f"day {day}" for day in range(2, MAX_SAVED + 2)}
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_booking_that_is_coming_again_by_the_clock_waits_for_the_room_that_a_stream_has(folders, clock, restarts):
+    async def before(town):
+        assert await town.book() == 200
+        clock.s = 30 * DAY_S
+        await until(lambda: not town.radio.rooms_kbps)
+        assert await town.start("film", 12_000) is Result.OK
+        await asyncio.sleep(2)
+        if not restarts:
+            await after(town)
+
+    async def after(town):
+        clock.s = 0
+        await asyncio.sleep(20)
+        assert list(town.bookings.listed()) == ["council"] and town.shell.session("film").grant.state is State.ACTIVE
+        await town.shell.ask(Stop("film"))
+        clock.s = keeping.RECLAIM_S
+        await until(lambda: town.radio.rooms_kbps == {"link north": 16_000})
+
+    run(folders, before)
+    if restarts:
+        clock.s = 0
+        run(folders, after)
+
+
+def test_the_bookings_of_a_restored_store_take_no_room_before_the_streams_are_known(folders, tmp_path):
+    async def story(town):
+        await asyncio.sleep(5)
+        return list(town.bookings.listed()), town.radio.rooms_kbps, town.shell.relay.knows_all_streams
+
+    assert run(folders[:1], lambda town: town.book()) == 200
+    time.sleep(0.02)  # Birth times have the grain of the kernel's tick.
+    restored = [shutil.copytree(folders[0], tmp_path / "restored")]
+    assert run(restored, story) == (["council"], {}, False)
 
 
 def put_old_files(folders, *contents):

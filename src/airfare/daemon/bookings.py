@@ -1,28 +1,24 @@
-"""A gateway's bookings: how they are judged and saved, the room that is kept for them, and their seats.
+"""A gateway's bookings and their seats: how each change is checked and saved, one at a time.
 
-Room is kept from the streams of the API from the moment of booking, so none is ever evicted for it. Households use it
-until the meeting's viewers do. A booking is judged against the streams, and its room is given to the relay, in one turn
-of the event loop. So each start is either counted against the booking, or judged with the room in place.
+Room is kept from the streams of the API from the moment of booking (`keeping.py`), so none is ever evicted for it.
+Households use it until the meeting's viewers do.
 """
 
 import asyncio
 import logging
 import time
-from collections import defaultdict
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
-from functools import cache
 
+from airfare.daemon.keeping import RoomKeeper
 from airfare.daemon.old_bookings import read_old_bookings, retire_old_bookings
 from airfare.daemon.parameters import BadRequest
-from airfare.daemon.rooms import free_kbps, most_booked_kbps, objection, rooms_for, streams_kbps
 from airfare.daemon.seats import Holder, Seats
 from airfare.daemon.setbacks import address_of
 from airfare.daemon.settings import Settings
 from airfare.daemon.shell import Shell
 from airfare.gate.settings import OTHERS
 from airfare.model.bookings import MAX_BOOKINGS, Attendance, Booking, Meeting, Seat
-from airfare.model.households import Households
 from airfare.protocol.constants import DISK_RETRY_S, REQUEST_S
 from airfare.radio.base import Radio
 from airfare.radio.settings import LinuxSettings
@@ -32,7 +28,7 @@ log = logging.getLogger(__name__)
 
 BOOKED, SEATED, MOVED = "booked/", "seated/", "moved"  # in the store. The last says that `bookings.json` has been read
 MAX_SAVED = 2 * MAX_BOOKINGS  # One that seems to have ended stays until there are more, as the clock may be wrong.
-TIDY_S, READY_POLL_S = 1.0, 0.1
+TIDY_S = 1.0
 GATE_RESTART_S = 10.0  # for which seats are renewed while no gate shapes, since a stream might be refused
 SEAT_SAVE_S = 2.0  # for which a new seat waits for the disk
 UNSURE = "the change could not be saved yet. It will take effect once the disk works, unless the relay restarts first"
@@ -51,8 +47,7 @@ class Bookings:
         self._shaped_at = time.monotonic()
         for holder in self._records.take(SEATED, Holder).values():
             self._seats.keep(time.monotonic(), holder)
-        self._kept = list(self._coming().values())  # for which the radio keeps room
-        self._radio.keep_room(most_booked_kbps(self._kept, time.time()))
+        self._rooms = RoomKeeper(radio, shell, self._saved, self._coming())
 
     def listed(self) -> dict[str, Booking]:
         if self._damage:
@@ -84,8 +79,7 @@ class Bookings:
                 await asyncio.sleep(TIDY_S)
                 self._note_gate()
                 self._seats.forget_lapsed(time.monotonic())
-                async with self._changing:
-                    await self._keep_room()
+                await self._tidy_rooms()
 
     async def seat(self, attendance: Attendance) -> Seat:
         """A seat gives nothing to a household that is behind no stated link, or while no gate shapes.
@@ -119,7 +113,8 @@ class Bookings:
                 raise BadRequest("another booking has that name. Cancel it first", "name")
             if name not in coming and len(coming) >= MAX_BOOKINGS:
                 raise BadRequest(f"a relay keeps at most {MAX_BOOKINGS} bookings", "bookings")
-            new = await self._admit(name, meeting, coming)
+            pools = [half.prefix for each in (*config.pools, *OTHERS.households) for half in each.halves]
+            new = await self._rooms.admit(name, meeting, coming, self._settings.households, pools)
             ended = sorted(self._saved.keys() - {name, *coming}, key=lambda each: self._saved[each].meeting.until)
             surplus = max(len({name, *self._saved}) - MAX_SAVED, 0)
             await self._save({name: new} | dict.fromkeys(ended[:surplus]))
@@ -148,61 +143,13 @@ class Bookings:
             words = UNSURE if self._unsaved else "the relay is busy, or does not know all of its streams yet. Ask again"
             raise BadRequest(words, "bookings", 503) from error
 
-    async def _admit(self, name: str, meeting: Meeting, coming: dict[str, Booking]) -> Booking:
-        """Judges a booking, and keeps its room. The caller must begin to save it before the loop turns again."""
-        households, config = self._settings.households, self._settings.config
-        pools = [half.prefix for each in (*config.pools, *OTHERS.households) for half in each.halves]
-        others = {other: each for other, each in coming.items() if other != name}
-        held_kbps = coming[name].rooms_kbps if name in coming else {}
-
-        def prepare() -> tuple[Booking, dict[str, float], dict[str, float]]:
-            if clash := next((other for other, each in others.items() if each.meeting.overlaps(meeting)), None):
-                raise BadRequest(f"the booking {clash} has some of the same addresses at the same time", "sources")
-            new = Booking(meeting, rooms_for(meeting, households, pools))
-            rooms_kbps = most_booked_kbps([*others.values(), _either(new, coming.get(name))], time.time())
-            return new, free_kbps(meeting, others.values(), households.tree), rooms_kbps
-
-        new, unbooked_kbps, rooms_kbps = await asyncio.to_thread(prepare)
-        taken_kbps = await self._streams_kbps(households)
-        # Streams may have filled all but the room that it has already, so they count only where it needs more.
-        taken_kbps = {
-            air: kbps for air, kbps in taken_kbps.items() if new.rooms_kbps.get(air, 0) > held_kbps.get(air, 0)
-        }
-        if words := objection(new, unbooked_kbps, taken_kbps):
-            raise BadRequest(f"it does not fit, because {words}", "viewers")
-        self._kept = [*coming.values(), new]
-        self._radio.keep_room(rooms_kbps)
-        return new
-
-    async def _streams_kbps(self, households: Households) -> dict[str, float]:
-        """What the admitted streams take of each link and channel, at the very moment at which this returns."""
-
-        @cache
-        def last_link_to(to: str) -> str | None:
-            way = households.way_to(address) if (address := address_of(to)) else households.tree.way(to)
-            return way[-1].name if way else None
-
-        relay, tree = self._shell.relay, households.tree
-        by_tail = dict(await self._shell.slices.map(lambda link: (link.tail, link.name), tree.links.values()))
-        while True:
-            if relay.knows_all_streams:
-                await self._shell.slices.map(last_link_to, {each.to for each in relay.admitted_bases()})
-                if relay.knows_all_streams:
-                    break
-            await asyncio.sleep(READY_POLL_S)
-        bases_kbps = defaultdict[str, float](float)
-        for base in relay.admitted_bases():
-            if link := by_tail.get(base.next_hop or "") or last_link_to(base.to):
-                bases_kbps[link] += base.kbps
-        return streams_kbps(tree, bases_kbps)
-
     async def _save(self, change: dict[str, Booking | None]) -> None:
         self._unsaved = change
         for name, booking in change.items():
             self._records.put(BOOKED + name, booking)
         if not await self._finish_change():
             raise BadRequest(UNSURE, "bookings", 503)
-        await self._keep_room()
+        await self._rooms.follow(self._saved, self._coming())
 
     async def _finish_change(self) -> bool:
         change = self._unsaved
@@ -214,6 +161,8 @@ class Bookings:
                 old = self._saved.pop(name, None)
                 if booking:
                     self._saved[name] = booking
+                else:
+                    self._rooms.forget(name)
                 if not (old and booking and old.meeting == booking.meeting):
                     self._seats.forget_booking(name)
         return True
@@ -227,11 +176,13 @@ class Bookings:
             await asyncio.sleep(DISK_RETRY_S)
             await self._finish_change()
 
-    async def _keep_room(self) -> None:
-        """Lets go of the room of bookings that have ended or gone. That of a change in doubt stays as it is."""
-        if not self._unsaved and (wanted := list(self._coming().values())) != self._kept:
-            self._radio.keep_room(await asyncio.to_thread(most_booked_kbps, wanted, time.time()))
-            self._kept = wanted
+    async def _tidy_rooms(self) -> None:
+        """The room of a change that is in doubt stays as it is."""
+        with suppress(TimeoutError):
+            async with self._changing, asyncio.timeout(REQUEST_S / 2):
+                if not self._unsaved:
+                    await self._rooms.follow(self._saved, self._coming())
+                    await self._rooms.reclaim(self._coming(), self._settings.households)
 
     def _coming(self) -> dict[str, Booking]:
         now = time.time()
@@ -269,11 +220,3 @@ class Bookings:
 
     def _record_seat(self, holder: Holder, is_seated: bool) -> None:
         self._records.put(f"{SEATED}{holder.household} {holder.booking}", holder if is_seated else None)
-
-
-def _either(new: Booking, old: Booking | None) -> Booking:
-    """Has room for both, since either may be what a restart finds."""
-    rooms_kbps = old.rooms_kbps if old else {}
-    return Booking(
-        new.meeting, rooms_kbps | {air: max(kbps, rooms_kbps.get(air, 0)) for air, kbps in new.rooms_kbps.items()}
-    )

@@ -115,7 +115,7 @@ class Mirror:
             for index, result in enumerate(results):
                 if isinstance(result, DiskError):
                     self._note_absent(index, result)
-                    await asyncio.to_thread(self._copies[index].disconnect)  # so that its disk can be unmounted
+                    await self._copies[index].let_go()
                 elif isinstance(result, BaseException):
                     raise result
             if is_confirmed := results == [True, True]:

@@ -50,14 +50,19 @@ def most_booked_kbps(bookings: Collection[Booking], since: float, until: float =
     return {air: round(kbps, 3) for air, kbps in most.items()}
 
 
-def free_kbps(meeting: Meeting, others: Collection[Booking], tree: StatedTree) -> dict[str, float]:
-    """What the other bookings leave of each air while the meeting is on."""
-    rates_kbps: dict[str, float] = {}
+def rates_kbps(tree: StatedTree) -> dict[str, float]:
+    """The stated rate of each air. A channel has that of its slowest link."""
+    rates: dict[str, float] = {}
     for link in tree.links.values():
         for air in _airs(link):
-            rates_kbps[air] = min(rates_kbps.get(air, math.inf), 1000 * (link.mbps or 0))
+            rates[air] = min(rates.get(air, math.inf), 1000 * (link.mbps or 0))
+    return rates
+
+
+def free_kbps(meeting: Meeting, others: Collection[Booking], tree: StatedTree) -> dict[str, float]:
+    """What the other bookings leave of each air while the meeting is on."""
     booked_kbps = most_booked_kbps(others, meeting.since, meeting.until)
-    return {air: BOOKABLE * kbps - booked_kbps.get(air, 0) for air, kbps in rates_kbps.items()}
+    return {air: BOOKABLE * kbps - booked_kbps.get(air, 0) for air, kbps in rates_kbps(tree).items()}
 
 
 def streams_kbps(tree: StatedTree, bases_kbps: Mapping[str, float]) -> dict[str, float]:
