@@ -240,7 +240,6 @@ def test_a_call_is_sure_of_an_equal_share_whatever_minimums_others_have(real_kbp
     assert not household.shares[0].is_tunnelling
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="seats shrink a call's share as they do a download's")
 def test_a_call_that_fits_beside_a_meetings_seats_comes_before_downloads():
     """The seats take 9 Mbps of 13, and an equal share for all 14 households would be 0.95."""
     towers = Towers(StatedLink("north", mbps=13))

@@ -18,14 +18,14 @@ from operator import mul
 from typing import NamedTuple
 
 from airfare.gate.capacity import Capacity
-from airfare.gate.classes import TURN_STEP, stepped
 from airfare.gate.nodes import HEADERS, Charge, Household, Link
 from airfare.gate.numbers import DIRECTIONS, Direction
-from airfare.gate.shares import BUSY_KBPS, HEADROOM, LEAST_LEFT, Group
+from airfare.gate.shares import BUSY_KBPS, HEADROOM, LEAST_LEFT, TURN_STEP, Group, stepped
 from airfare.model.households import WEIGHTS
 
 HELD = 0.9  # of its ceiling. A member that uses so much is taken to want more.
 CEILING_STEP = 1.03
+MOST_BOOKED_WEIGHT = 10_000  # A booking may need nearly all of a link that has a thousand busy households.
 MINIMUMS_SHARE = 0.9  # of the room for them, at most, so that a household with no minimum is not starved
 
 
@@ -36,25 +36,32 @@ class Promised(NamedTuple):
     minimum_kbps: float = 0
 
 
-class Claim(NamedTuple):
-    streams: float  # They come first.
-    wanted: float  # by households
+class Demand(NamedTuple):
+    wanted: float
     weight: float
 
 
+class Claim(NamedTuple):
+    first: float  # for streams and acknowledgements
+    bulk: Demand  # of all its households that are not only in a call
+    calls: Sequence[Demand] = ()  # of each of the others, whose rates are known
+
+
 def ceiling_of(member: int, claims: Sequence[Claim], capacity: float) -> float:
-    """What one member would get if it wanted all."""
-    left = max(capacity - sum(each.streams for each in claims), LEAST_LEFT * capacity)
-    weights = sum(each.weight for each in claims)
-    for other in sorted((each for place, each in enumerate(claims) if place != member), key=_level):
+    """What one member would get by max-min fairness among households, if its bulk traffic wanted all."""
+    own, left = claims[member], max(capacity - sum(each.first for each in claims), LEAST_LEFT * capacity)
+    others = [each for claim in claims for each in (claim.bulk, *claim.calls) if each is not own.bulk]
+    weights = own.bulk.weight + sum(each.weight for each in others)
+    for other in sorted(others, key=_level):
         if _level(other) >= left / weights:
             break
         left, weights = left - other.wanted, weights - other.weight
-    return min(claims[member].streams + left * claims[member].weight / weights, capacity)
+    calls = sum(min(each.wanted, left * each.weight / weights) for each in own.calls)
+    return min(own.first + calls + left * own.bulk.weight / weights, capacity)
 
 
-def _level(claim: Claim) -> float:
-    return claim.wanted / claim.weight
+def _level(demand: Demand) -> float:
+    return demand.wanted / demand.weight
 
 
 def cost_in(link: Link, direction: Direction, station: Capacity) -> float:
@@ -144,21 +151,34 @@ def _divide(link: Link, direction: Direction, ceilings_kbps: dict[Group, float])
         kbps = max(link.meters[direction].kbps, BUSY_KBPS)  # The portions must be ready for its first cut.
     claims = [_claim(child, direction, ceilings_kbps) for child in children]
     if link.households:
-        own_kbps = max(link.meters[direction].own_kbps - group.streams_kbps, 0)
-        own_weight = sum(each.shares[direction].is_busy * each.listed.weight for each in link.households)
-        claims.append(Claim(group.streams_kbps, own_kbps / HELD, max(own_weight, 1)))
+        own_kbps = link.meters[direction].own_kbps
+        claims.append(_claim_of(link.households, direction, group.streams_kbps, own_kbps / HELD))
         group.own_portion = ceiling_of(len(children), claims, kbps) / kbps
     for place, child in enumerate(children):
         child.groups[direction].portion = ceiling_of(place, claims, kbps) / kbps
 
 
 def _claim(link: Link, direction: Direction, ceilings_kbps: dict[Group, float], scale: float = 1) -> Claim:
-    """Only households that move bulk count for its weight, or each download's acknowledgements would count as one."""
     group, kbps = link.groups[direction], link.meters[direction].kbps
-    wanted_kbps = group.capacity.kbps if kbps >= HELD * ceilings_kbps[group] else kbps - group.all_streams_kbps
-    shares = (home.shares[direction] for each in link.descendants() for home in each.households)
-    weight = sum(each.weight for each in shares if each.use_kbps - each.calls_kbps >= BUSY_KBPS + each.use_kbps / 10)
-    return Claim(scale * group.all_streams_kbps, scale * max(wanted_kbps, 0), max(weight, 1))
+    wanted_kbps = math.inf if kbps >= HELD * ceilings_kbps[group] else kbps
+    households = (home for each in link.descendants() for home in each.households)
+    first, (bulk_kbps, weight), calls = _claim_of(households, direction, group.all_streams_kbps, wanted_kbps)
+    bulk = Demand(scale * min(bulk_kbps, group.capacity.kbps), weight)
+    return Claim(scale * first, bulk, [Demand(scale * each.wanted, each.weight) for each in calls])
+
+
+def _claim_of(households: Iterable[Household], direction: Direction, streams_kbps: float, all_kbps: float) -> Claim:
+    """Acknowledgements have no weight, or each download would count as two households."""
+    first_kbps, weight, calls = streams_kbps, 0.0, []
+    for share in (each for household in households if (each := household.shares[direction]).is_busy):
+        if share.moves_bulk:
+            weight += share.weight
+        elif share.is_acknowledging:
+            first_kbps += share.use_kbps
+        else:
+            calls.append(Demand(max(share.use_kbps, share.calls_kbps, share.latest_calls_kbps), share.weight))
+    bulk_kbps = max(all_kbps - first_kbps - sum(each.wanted for each in calls), 0) if weight or not calls else 0
+    return Claim(first_kbps, Demand(bulk_kbps, weight or 1), calls)
 
 
 def fitting_rates(links: Sequence[Link], busy: Iterable[Household], direction: Direction) -> dict[Household, Promised]:
@@ -205,7 +225,7 @@ def weigh(household: Household, direction: Direction, promised: Promised) -> Non
     share, weight, held_to_kbps = household.shares[direction], household.listed.weight, math.inf
     if not share.is_busy:
         share.weight, share.held_to_kbps = weight, held_to_kbps
-        share.least_kbps = share.least_weight = share.added_weight = 0
+        share.least_kbps = share.least_weight = share.added_weight = share.booked_weight = share.booked_kbps = 0
         return
     for link, cost in _costs(household, direction):
         group, own_weight = link.groups[direction], household.listed.weight / cost
@@ -216,12 +236,13 @@ def weigh(household: Household, direction: Direction, promised: Promised) -> Non
             own_kbps = group.left_kbps * own_weight / max(group.weights - share.weight + own_weight, own_weight)
             held_to_kbps = min(held_to_kbps, max(own_kbps, left_kbps, *promised))
     weight = weight if weight == household.listed.weight else _rounded_up(weight)
-    share.least_kbps = promised.minimum_kbps
-    booked_weight = _weight_for(promised.booking_kbps / share.group.plain_kbps)
-    minimum_weight = 0 if share.is_modest else _weight_for(promised.minimum_kbps / share.group.level_kbps)
+    share.booked_kbps, share.least_kbps = promised
+    booked_weight = _weight_for(promised.booking_kbps / share.group.plain_kbps, MOST_BOOKED_WEIGHT)
+    minimum_weight = 0 if share.is_modest else _weight_for(promised.minimum_kbps / share.group.level_kbps, WEIGHTS[1])
     share.least_weight = max(booked_weight, minimum_weight)
     share.weight = max(weight, share.least_weight)
-    share.added_weight = share.weight - max(weight, booked_weight)  # Not even calls may take a meeting's room.
+    share.added_weight = share.weight - max(weight, booked_weight)
+    share.booked_weight = max(booked_weight - weight, 0)
     share.held_to_kbps = stepped(held_to_kbps, CEILING_STEP) if held_to_kbps < math.inf else math.inf
 
 
@@ -235,8 +256,8 @@ def _costs(household: Household, direction: Direction) -> Iterator[tuple[Link, f
         station, link = link.groups[direction].capacity if link.hop.is_station else None, link.parent
 
 
-def _weight_for(shares: float) -> float:
-    return min(_rounded_up(shares), WEIGHTS[1]) if shares > WEIGHTS[0] else 0
+def _weight_for(shares: float, most: float) -> float:
+    return min(_rounded_up(shares), most) if shares > WEIGHTS[0] else 0
 
 
 def _rounded_up(value: float) -> float:

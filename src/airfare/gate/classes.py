@@ -8,13 +8,21 @@ Each group has its limit as its ceiling. HTB charges a packet to all its ancesto
 class's rate. So whatever streams and calls send is taken from the households' turns at once, in the kernel.
 """
 
-import math
 from collections.abc import Iterable
 from functools import lru_cache
 from typing import NamedTuple
 
 from airfare.gate.numbers import Part, household_class, link_class, streams_class
-from airfare.gate.shares import BUSY_KBPS, LEAST_LEFT, VOICE_KBPS, Group, Share
+from airfare.gate.shares import (
+    BUSY_KBPS,
+    LEAST_LEFT,
+    SHORTEST_TURN,
+    TURN_STEP,
+    VOICE_KBPS,
+    Group,
+    Share,
+    stepped,
+)
 from airfare.radio.linux.datapath.htb import TOP, FairQueue, Fifo, HtbClass, Leaf
 
 UNLIMITED_KBPS = 30_000_000
@@ -26,9 +34,11 @@ CALL_BURST_S = 0.1  # for a key frame
 QUEUE_S, LEAST_QUEUE_PACKETS, MOST_QUEUE_PACKETS = 0.05, 48, 1536  # An offloaded packet can make 45 frames.
 LONGEST_QUEUE_S = 0.15  # under a ceiling from other relays' prices, which can be very low
 LARGEST_CALL_KBPS = 5000
+LEAST_BULK = 0.125  # of a turn, for the other traffic of a household whose UDP fills its share
+BORROWED = 0.3  # of an equal share. UDP that fills its share gets so much by its turn, and the rest by its own rate.
 FLOWS = 64
 LINK_LEVELS = 6  # HTB has eight, and a household takes two.
-RATE_STEP, TURN_STEP, LIMIT_STEP = 1.2, 1.1, 1.005  # Rounding to these spares most classes a change at most steps.
+RATE_STEP, LIMIT_STEP = 1.2, 1.005  # Rounding to these spares most classes a change at most steps.
 FRESH_SHARE = 0.25  # A household that has lately used less than this much of an equal share, as for a page,
 FRESH_TURNS = TURN_STEP**15  # has a turn that is about four times as long.
 
@@ -46,6 +56,7 @@ class Terms(NamedTuple):
     calls_kbps: float = VOICE_KBPS  # At less, a new call would run up a debt that HTB collects for up to a minute.
     queue_packets: int = 2 * LEAST_QUEUE_PACKETS
     bulk_kbps: float = UNLIMITED_KBPS
+    calls_turn_share: float = 1
 
 
 def wanted_classes(groups: Iterable[Group], shares: Iterable[Share]) -> dict[int, HtbClass]:
@@ -67,30 +78,39 @@ def terms_of(share: Share) -> Terms:
     fixed = share.number, group.number, ceiling_kbps, share.weight, share.has_bulk_class, share.has_calls_class
     if not share.is_busy:
         return Terms(*fixed)
-    turn_share, calls_kbps = 1.0, float(VOICE_KBPS)
+    turn_share, calls_turn_share, calls_kbps = share.download_turn, 1.0, float(VOICE_KBPS)
     equal_kbps = min(share.weight * group.equal_kbps, ceiling_kbps, UNLIMITED_KBPS)
     own_part = 1 - share.added_weight / share.weight  # A minimum's longer turn is lengthened no further.
-    if share.is_download and group.film_kbps < math.inf and not group.is_upward:  # No film goes up.
-        turn_share = max(group.download_kbps / group.film_kbps, share.least_weight / share.weight)
-    elif share.use_kbps < FRESH_SHARE * equal_kbps:
+    if not share.is_download and share.use_kbps < FRESH_SHARE * equal_kbps:
         turn_share = max(own_part * FRESH_TURNS, 1)
     if group.modest_turn > 1 and not share.appetite.wants_more:
         turn_share = max(turn_share, own_part * group.modest_turn)
         equal_kbps = min(max(equal_kbps, share.plain_kbps), ceiling_kbps)
     if share.is_tunnelling:
         calls_kbps = stepped(min(equal_kbps / 2, VOICE_KBPS), RATE_STEP)
-    elif share.calls_kbps >= BUSY_KBPS:  # They have a turn of their own, so the household's other turn is shorter.
-        turn_share *= 1 - min(share.calls_kbps / max(equal_kbps, share.use_kbps), 1)
+    elif share.calls_kbps >= BUSY_KBPS:
+        turn_share *= share.bulk_part
         # A flood that begins just after a cut would otherwise have the old share until the next step.
         most_kbps = max(min(each.limit_kbps for each in group.path), LARGEST_CALL_KBPS)
-        calls_kbps = stepped(min(share.call_kbps, most_kbps, ceiling_kbps, UNLIMITED_KBPS), RATE_STEP)
+        sure_kbps = min(share.call_kbps, most_kbps, ceiling_kbps, UNLIMITED_KBPS)
+        if share.is_filled_by_udp:
+            # It may be a VPN beside a download. With a whole turn besides its own rate, it would take two shares.
+            calls_kbps = stepped(sure_kbps - BORROWED * min(equal_kbps, sure_kbps), RATE_STEP)
+            least_bulk = max(SHORTEST_TURN / group.turn_scale / share.weight, LEAST_BULK)
+            turn_share = max(turn_share, LEAST_BULK)
+            calls_turn_share = stepped(
+                max(1 - calls_kbps / max(share.shared_kbps, sure_kbps) - least_bulk, 0.01), TURN_STEP
+            )
+        else:
+            calls_kbps = stepped(sure_kbps, RATE_STEP)
     if (level_kbps := share.calls_level_kbps) < calls_kbps:
         calls_kbps = stepped(level_kbps, TURN_STEP)
     least = 1 if turn_share > 1 else 0.5  # TCP's first windows need room.
     packets = stepped(max(share.use_kbps * 125 * QUEUE_S / FRAME_BYTES / LEAST_QUEUE_PACKETS, least), 2)
     queue_packets = min(round(2 * packets * LEAST_QUEUE_PACKETS), MOST_QUEUE_PACKETS)
     bulk_kbps = min(share.quoted_download_kbps if share.is_download else share.quoted_kbps, UNLIMITED_KBPS)
-    return Terms(*fixed, stepped(max(turn_share, 0.01), TURN_STEP), calls_kbps, queue_packets, bulk_kbps)
+    turn_share = group.turn_scale * stepped(max(turn_share, 0.01), TURN_STEP)
+    return Terms(*fixed, turn_share, calls_kbps, queue_packets, bulk_kbps, group.turn_scale * calls_turn_share)
 
 
 def household_classes(terms: Terms) -> dict[int, HtbClass]:
@@ -103,7 +123,9 @@ def household_classes(terms: Terms) -> dict[int, HtbClass]:
     if terms.has_bulk_class:
         classes[bulk] = _class(whole, LEAST_KBPS, terms.bulk_kbps, terms.turn_share * turn_bytes, bulk_queue)
     if terms.has_calls_class:
-        classes[calls] = _class(whole, calls_kbps, UNLIMITED_KBPS, turn_bytes, queue, CALL_BURST_S)
+        classes[calls] = _class(
+            whole, calls_kbps, UNLIMITED_KBPS, terms.calls_turn_share * turn_bytes, queue, CALL_BURST_S
+        )
     return classes if len(classes) > 1 else {}
 
 
@@ -126,8 +148,3 @@ def _class(
     burst = round(kbps * 125 * burst_s) + FRAME_BYTES if kbps > LEAST_KBPS else 1
     ceiling_burst = round(most_kbps * 125 * BURST_S) + FRAME_BYTES
     return HtbClass(parent, kbps, most_kbps, burst, ceiling_burst, 0, max(round(turn_bytes), FRAME_BYTES), leaf)
-
-
-def stepped(value: float, step: float) -> float:
-    """The highest power of `step` that is not above it."""
-    return step ** math.floor(math.log(value, step) + 1e-9)

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from airfare.gate.learning import WITNESS_S
 from airfare.gate.nodes import Household
 from airfare.gate.prices import Curves
-from airfare.gate.shares import BUSY_KBPS, Group, Share
+from airfare.gate.shares import ACKNOWLEDGING, BUSY_KBPS, Group, Share
 from airfare.gate.tree import Tree
 from airfare.model.quotes import ANY_KBPS, Demand, Draw, PathPrice, Quote
 from airfare.radio.linux.shaping.pace import PACE_HEADERS
@@ -23,7 +23,6 @@ GROWING_S = 3.0  # for a first quote to come back over seven slow hops
 LEAST_KBPS = 64  # of a ceiling, so that connections stay open
 LEAST_SHARE = 0.25  # of an equal share, at any price
 STEP = 1.04  # A ceiling follows only changes above this, which spares most classes a change at most answers.
-ACKNOWLEDGING = 0.1  # A direction with less than this share of the other's rate has no claim to an equal share.
 RISEN = 1.5  # A path whose figures rise by this factor has come out of a fade.
 LEFTOVER_S = 2.0  # A dead relay's kernel can keep its pace for this long after the relay has been missed.
 YIELDING_S = 12.0  # for a new download to come down to its ceiling

@@ -21,6 +21,7 @@ from airfare.model.quotes import PathPrice
 FEEDBACK_S = 1.5  # until a new price shows in the measured load
 USE_S = 2.0  # over which a household's use is averaged
 BUSY_KBPS = 20
+ACKNOWLEDGING = 0.1  # A direction with less than this share of the other's rate has no claim to an equal share.
 STEADY_S = 8.0  # of drawing with no rest and no request, after which a household counts as a download
 PLAYERS_STEADY_S = 30.0  # for one that has been asking again and again. A fade can draw one segment out that long
 ASKING_S, PLAYERS_REQUESTS = 20.0, 1.75  # Requests fade from the count over this time, so that is two close together.
@@ -36,6 +37,9 @@ AMPLE = 1.2  # times an equal share is offered beside minimums, so that a househ
 SATURATED = 0.9  # of a link's capacity, or of a household's plan
 FULL_STEPS = 6  # for which a link is still called full, since a cut or a loss empties it for a moment
 EASED, EASING_STEPS = 0.85, 3
+SHORTEST_TURN = WEIGHTS[0]  # HTB sends at least a frame in a turn, which is this much of a usual one.
+LONGEST_SCALE, SCALED_STEPS = 4, 20  # Turns are lengthened up to so many times, and stay so for so many steps.
+TURN_STEP = 1.1  # Rounding turns to its powers spares most classes a change at most steps.
 SETTLED_STEPS = 4  # Calls keep their rates for so many steps after a cut, which may yet be undone.
 
 
@@ -68,10 +72,16 @@ class Group:
     calls_level_kbps: float = math.inf  # the most for each, while those do not fit in the limit
     level_kbps: float = math.inf  # what a turn yields at least, once the modest households have had what they use
     modest_turn: float = 1  # with which a modest household is sure of `plain_kbps`
+    turn_scale: float = 1  # of all its turns, so that none that should be shorter than another is raised to a frame
+    scaled_steps: int = 0  # for which that stays
+    booked_kbps: float = 0  # for the seats at meetings
     load: Load = field(default_factory=Load)
     all_streams_kbps: float = 0
     weights: float = 0  # of the busy households
-    plain_weights: float = 0
+    plain_weights: float = 0  # without their minimums
+    own_weights: float = 0  # and without their seats at meetings, or those that only acknowledge
+    turns: float = 0  # their weights, less what downloads that want more than an equal share give up
+    excess_kbps: float = 0  # of which their calls are sure, beyond equal shares
     full_steps: int = 0  # until it has not been full for a while
     busy: int = 0  # how many they are
     modest_weights: float = 0  # of those that are modest
@@ -119,14 +129,15 @@ class Group:
         self.path_price = self.price = curves.next_price(self.price, self.load, left_kbps, rounds)
         self.full_steps = FULL_STEPS if self.is_full else max(self.full_steps - 1, 0)
         self.equal_kbps = self.settled_kbps / max(self.weights, 1)
-        self.plain_kbps = self.settled_kbps / max(self.plain_weights, 1)
+        shared_kbps = max(self.settled_kbps - self.excess_kbps, LEAST_LEFT * self.settled_kbps)
+        self.plain_kbps = shared_kbps / max(self.plain_weights, 1)
         # On the way up, a call has crossed the link before the gate could drop it, so dropping it would help nobody.
-        sharers = min(self.plain_weights, UPWARD_CALLS) if self.is_upward else self.plain_weights
+        sharers = min(self.own_weights, UPWARD_CALLS) if self.is_upward else self.own_weights
         whole_kbps = (self.settled_kbps + self.all_streams_kbps) / max(sharers, 1)
-        self.call_kbps = max(self.plain_kbps, min(whole_kbps, VIDEO_CALL_KBPS))
-        self.level_kbps, others = self.equal_kbps, self.weights - self.modest_weights
-        if others > WEIGHTS[0] / 2:
-            rest_kbps = max(self.settled_kbps - self.modest_kbps, LEAST_LEFT * left_kbps)
+        self.call_kbps = max(self.settled_kbps / max(self.own_weights, 1), min(whole_kbps, VIDEO_CALL_KBPS))
+        self.level_kbps, others = shared_kbps / max(self.turns, SHORTEST_TURN), self.turns - self.modest_weights
+        if others > SHORTEST_TURN / 2:
+            rest_kbps = max(shared_kbps - self.modest_kbps, LEAST_LEFT * left_kbps)
             self.level_kbps = min(self.level_kbps, rest_kbps / others)
         if parent := self.parent:
             self.call_kbps = min(self.call_kbps, parent.call_kbps / self.cost)
@@ -149,6 +160,8 @@ class Share:
     has_calls_class: bool = True
     least_weight: float = 0  # for its minimum rate, even as a download
     added_weight: float = 0  # the part of its weight that only its plan's minimum gives it
+    booked_weight: float = 0  # and the part that only its seat at a meeting does
+    booked_kbps: float = 0  # the part of that seat's rate that fits, and that it may want
     least_kbps: float = 0  # the part of its minimum that fits, and that it may want
     appetite: Appetite = field(default_factory=Appetite)
     held_to_kbps: float = math.inf  # if its weight calls for less than the shortest turn
@@ -157,7 +170,9 @@ class Share:
     calls_kbps: float = 0  # that it offers
     latest_calls_kbps: float = 0
     latest_bulk_kbps: float = 0  # likewise offered
-    is_tunnelling: bool = False  # Its calls' class is filled by a transfer over UDP, as in a VPN.
+    is_acknowledging: bool = False  # It sends next to nothing in this direction but what the other calls for.
+    is_filled_by_udp: bool = False  # Its calls' class takes its whole share, as a transfer through a VPN would.
+    is_tunnelling: bool = False  # and it has next to no other traffic
     quoted: PathPrice = field(default_factory=PathPrice)  # by the relays on its path
     quoted_kbps: float = math.inf  # the ceiling that follows from that
     quoted_download_kbps: float = math.inf  # and the one for a download
@@ -170,6 +185,10 @@ class Share:
     @property
     def is_busy(self) -> bool:
         return self.use_kbps >= BUSY_KBPS
+
+    @property
+    def moves_bulk(self) -> bool:
+        return self.is_tunnelling or self.use_kbps - self.calls_kbps >= BUSY_KBPS + self.use_kbps / 10
 
     @property
     def is_download(self) -> bool:
@@ -210,11 +229,41 @@ class Share:
     @property
     def call_kbps(self) -> float:
         """Its calls are sure of this, unless all the calls together would then overdraw a link."""
-        return (self.weight - self.added_weight) * self.group.call_kbps
+        return max(self.own_weight * self.group.call_kbps, self.plain_kbps)
+
+    @property
+    def own_weight(self) -> float:
+        return self.weight - self.added_weight - self.booked_weight
+
+    @property
+    def download_turn(self) -> float:
+        """The part of its turn that it keeps. No film goes up, so an upload keeps it all."""
+        group = self.group
+        if not self.is_download or group.film_kbps == math.inf or group.is_upward:
+            return 1
+        part = stepped(max(group.download_kbps / group.film_kbps, SHORTEST_TURN * TURN_STEP), TURN_STEP)
+        return max(part, self.least_weight / self.weight)
+
+    @property
+    def turn(self) -> float:
+        """A modest household is sure of its whole turn."""
+        return self.weight * (1 if self.is_modest else self.download_turn)
+
+    @property
+    def shared_kbps(self) -> float:
+        """What its calls and its other traffic have between them, on a full link."""
+        return max(min(self._equal_kbps, self.ceiling_kbps, self.held_to_kbps, self.quoted_kbps), self.use_kbps)
+
+    @property
+    def bulk_part(self) -> float:
+        """Of its turn. Its calls have a rate of their own, so the turn of its other traffic is shorter."""
+        if self.is_tunnelling or self.calls_kbps < BUSY_KBPS:
+            return 1
+        return 1 - min(self.calls_kbps / self.shared_kbps, 1)
 
     @property
     def calls_level_kbps(self) -> float:
-        return min([each.calls_level_kbps for each in self.group.path])
+        return self.booked_kbps + min([each.calls_level_kbps for each in self.group.path])
 
     @property
     def most_kbps(self) -> float:
@@ -242,15 +291,13 @@ class Share:
     def note_tunnel(self, bulk_kbps: float) -> None:
         """A household that sends only UDP, and a whole share of it, has a free class for the large packets."""
         self.latest_bulk_kbps = bulk_kbps
-        if bulk_kbps >= BULK_IN_A_TUNNEL * self.calls_kbps:
-            self.is_tunnelling = False
-            return
         most_kbps = min(self.weight * self.quoted.equal_kbps, self.most_kbps)
         equal_kbps = min(self._equal_kbps, most_kbps)
         sure_kbps = min(max(equal_kbps, min(self.call_kbps, self.calls_level_kbps)), most_kbps)
-        if not self.is_tunnelling or sure_kbps > GROWN * self._filled_kbps:
-            self.is_tunnelling, self._filled_kbps = self.calls_kbps > TUNNEL_BEGINS * sure_kbps, sure_kbps
-        self.is_tunnelling &= self.calls_kbps > TUNNEL_ENDS * equal_kbps
+        if not self.is_filled_by_udp or sure_kbps > GROWN * self._filled_kbps:
+            self.is_filled_by_udp, self._filled_kbps = self.calls_kbps > TUNNEL_BEGINS * sure_kbps, sure_kbps
+        self.is_filled_by_udp &= self.calls_kbps > TUNNEL_ENDS * equal_kbps
+        self.is_tunnelling = self.is_filled_by_udp and bulk_kbps < BULK_IN_A_TUNNEL * self.calls_kbps
 
 
 def reprice(groups: list[Group], busy: Iterable[Share], curves: Curves, seconds: float) -> None:
@@ -264,6 +311,7 @@ def measure(groups: list[Group], busy: Iterable[Share]) -> None:
     """A group's load is what its households use within their shares. Beyond those, they only fill what is left."""
     for group in groups:
         group.load, group.weights, group.plain_weights, group.busy = Load(), 0, 0, 0
+        group.own_weights, group.turns, group.excess_kbps = 0, 0, 0
         group.all_streams_kbps, group.modest_weights, group.modest_kbps = group.streams_kbps, 0, 0
     for share in busy:
         load, kbps, wanted_kbps = share.group.load, share.kbps, share.use_kbps * (HEADROOM if share.is_download else 1)
@@ -273,6 +321,9 @@ def measure(groups: list[Group], busy: Iterable[Share]) -> None:
             load.paid += kbps * share.group.path_price
         share.group.weights += share.weight
         share.group.plain_weights += share.weight - share.added_weight
+        share.group.own_weights += 0 if share.is_acknowledging else share.own_weight
+        share.group.turns += share.turn
+        share.group.excess_kbps += max(min(_sure_calls_kbps(share), share.calls_level_kbps) - share.plain_kbps, 0)
         share.group.busy += 1
         if share.is_modest:
             share.group.modest_weights += share.weight
@@ -285,26 +336,33 @@ def measure(groups: list[Group], busy: Iterable[Share]) -> None:
             parent.all_streams_kbps += group.cost * group.all_streams_kbps
             parent.weights += group.weights
             parent.plain_weights += group.plain_weights
+            parent.own_weights += group.own_weights
+            parent.turns += group.turns
+            parent.excess_kbps += group.cost * group.excess_kbps
             parent.busy += group.busy
             parent.modest_weights += group.modest_weights
             parent.modest_kbps += group.cost * group.modest_kbps
 
 
 def add_up_calls(groups: list[Group], busy: Iterable[Share]) -> None:
+    """A meeting may be sent as a call, so a seat's rate is counted apart."""
     for group in groups:
-        group.all_calls_kbps = 0
+        group.all_calls_kbps = group.booked_kbps = 0
     for share in busy:
-        share.group.all_calls_kbps += _sure_calls_kbps(share)
+        share.group.all_calls_kbps += _unbooked_calls_kbps(share)
+        share.group.booked_kbps += share.booked_kbps
     for group in reversed(groups):
         if group.parent:
             group.parent.all_calls_kbps += group.all_calls_kbps
+            group.parent.booked_kbps += group.booked_kbps
 
 
 def fit_calls(group: Group, shares: Iterable[Share]) -> bool:
     """Holds the largest calls to one level, so that all fit. Takes the shares in it. Returns whether that changed."""
     before_kbps, group.calls_level_kbps = group.calls_level_kbps, math.inf
-    if group.all_calls_kbps > group.left_kbps:
-        left_kbps, rates = CALLS_PART * group.calls_room_kbps, sorted(map(_sure_calls_kbps, shares), reverse=True)
+    if group.all_calls_kbps > max(group.left_kbps - group.booked_kbps, 0):
+        left_kbps = CALLS_PART * max(group.calls_room_kbps - group.booked_kbps, 0)
+        rates = sorted(map(_unbooked_calls_kbps, shares), reverse=True)
         while rates and rates[-1] < left_kbps / len(rates):
             left_kbps -= rates.pop()
         group.calls_level_kbps = max(left_kbps / max(len(rates), 1), LEAST_CALLS_KBPS)
@@ -316,6 +374,25 @@ def _sure_calls_kbps(share: Share) -> float:
     return min(offered_kbps, VOICE_KBPS if share.is_tunnelling else share.call_kbps)
 
 
+def _unbooked_calls_kbps(share: Share) -> float:
+    return max(_sure_calls_kbps(share) - share.booked_kbps, 0)
+
+
+def scale_turns(groups: list[Group], busy: Iterable[Share]) -> None:
+    """Where a full link has a turn that would be under a frame, all its turns are longer."""
+    shortest: defaultdict[Group, float] = defaultdict(lambda: SHORTEST_TURN)
+    for share in (each for each in busy if each.latest_bulk_kbps >= BUSY_KBPS):
+        if (turn := share.weight * min(share.download_turn, share.bulk_part)) < SHORTEST_TURN:
+            for group in share.group.path:
+                shortest[group] = min(shortest[group], max(turn, SHORTEST_TURN / LONGEST_SCALE))
+    for group in groups:
+        scale = 1 / stepped(shortest[group] / SHORTEST_TURN, 2) if group in shortest and group.full_steps else 1
+        scale = max(scale, group.parent.turn_scale if group.parent else 1)
+        group.scaled_steps -= 1
+        if scale >= group.turn_scale or group.scaled_steps <= 0:
+            group.turn_scale, group.scaled_steps = scale, SCALED_STEPS
+
+
 def lengthen_modest_turns(groups: list[Group], busy: Sequence[Share]) -> None:
     """After the minimums have set the weights. It is enough even if all the modest households draw at once."""
     others: defaultdict[Group, float] = defaultdict(float)  # Both are sums of weights.
@@ -324,11 +401,16 @@ def lengthen_modest_turns(groups: list[Group], busy: Sequence[Share]) -> None:
     for share in busy if with_minimums else ():
         weights = modest if share.is_modest else others
         for group in share.group.path:
-            weights[group] += share.weight
+            weights[group] += share.turn
     for group in groups:
         group.modest_turn, cost = 1, 1.0
         for each in group.path if with_minimums and group.plain_kbps < math.inf else ():
             if each in with_minimums:
-                left_shares = each.settled_kbps / (cost * group.plain_kbps) - modest[each]
+                left_shares = (each.settled_kbps - each.excess_kbps) / (cost * group.plain_kbps) - modest[each]
                 group.modest_turn = max(group.modest_turn, AMPLE * others[each] / max(left_shares, WEIGHTS[0]))
             cost *= each.cost
+
+
+def stepped(value: float, step: float) -> float:
+    """The highest power of `step` that is not above it."""
+    return step ** math.floor(math.log(value, step) + 1e-9)

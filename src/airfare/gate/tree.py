@@ -23,7 +23,17 @@ from airfare.gate.nodes import Link as Link
 from airfare.gate.nodes import Meter, Node, Station
 from airfare.gate.numbers import DIRECTIONS, HOUSEHOLDS, LINKS, Direction
 from airfare.gate.prices import Curves
-from airfare.gate.shares import EASING_STEPS, Group, Share, add_up_calls, fit_calls, lengthen_modest_turns, reprice
+from airfare.gate.shares import (
+    ACKNOWLEDGING,
+    EASING_STEPS,
+    Group,
+    Share,
+    add_up_calls,
+    fit_calls,
+    lengthen_modest_turns,
+    reprice,
+    scale_turns,
+)
 from airfare.model.households import ListedHousehold
 from airfare.model.tree import MAX_LINKS
 from airfare.radio.linux.datapath.htb import HtbClass
@@ -172,6 +182,7 @@ class Tree:
             reprice(groups := [link.groups[direction] for link in self.links], shares, self.curves, seconds)
             self._weigh(changed, direction)
             lengthen_modest_turns(groups, shares)
+            scale_turns(groups, shares)
             add_up_calls(groups, shares)
         for link in self.links:
             self._fit_calls(link)
@@ -274,6 +285,8 @@ class Tree:
         household.shares[1].note(seconds, up, up_calls, is_steady=not down_bulk)
         household.shares[0].note_tunnel(down_bulk)
         household.shares[1].note_tunnel(up_bulk)
+        for share, other in household.shares, household.shares[::-1]:
+            share.is_acknowledging = share.use_kbps < ACKNOWLEDGING * other.use_kbps and not share.moves_bulk
         household.words = words
         if down_bulk or up_bulk or household in self.busy:
             household.busy_at = now
