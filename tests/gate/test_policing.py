@@ -9,12 +9,15 @@ from ipaddress import ip_address
 
 import pytest
 
-from airfare.gate.classifier import POLICED_BURST_NS, STRANGER, Classifier
+from airfare.gate.classifier import POLICED_BURST_NS, STRANGER, STREAM_BURST_NS, Classifier
 from airfare.gate.numbers import Direction
 from airfare.gate.queues import Queue
 from airfare.model.marks import DEMOTED_MARKS, MARKS
+from airfare.radio.linux.datapath.htb import MAJOR
 from airfare.radio.linux.datapath.tracked import Tracked
 from airfare.radio.linux.kernel import Device
+from airfare.radio.linux.shaping.classes import DROP, STREAMS, Classes, Shaper
+from airfare.radio.linux.shaping.lending import Loans
 from tests.radio.linux.test_enforcer import PORT, V4, V6
 from tests.radio.linux.test_enforcer import bench as bench
 
@@ -56,11 +59,12 @@ def arrivals(out, sink, payload, to):
     return arrived, 1 + 125 * PLAN_KBPS * seconds / len(payload)
 
 
-def send_a_burst(bench, home, size, *, upward, mark=0):
+def send_a_burst(bench, home, size, *, upward, mark=0, priority=0):
     family = socket.AF_INET6 if ":" in home else socket.AF_INET
     sender, receiver, to = (bench.there, bench.here, HERE[home]) if upward else (bench.here, bench.there, home)
     with sender.entered(), socket.socket(family, socket.SOCK_DGRAM) as out:
         out.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, mark << 2)
+        out.setsockopt(socket.SOL_SOCKET, socket.SO_PRIORITY, priority)
         with receiver.entered(), socket.socket(family, socket.SOCK_DGRAM) as sink:
             sink.bind((to, PORT)), sink.settimeout(10)
             out.sendto(b"x", (to, PORT)), sink.recv(1)  # The neighbour is then known.
@@ -108,3 +112,17 @@ def test_a_frame_that_is_longer_than_the_interfaces_mtu_is_not_dropped(bench, si
     with policing(bench, kbps=math.inf, mtu=1280) as classifier:
         classifier.note_classes(1, Direction.UP, has_bulk=True, has_calls=True)
         assert send_a_burst(bench, V4, size, upward=True)[0] == PACKETS
+
+
+@pytest.mark.parametrize("layered", [False, True])
+@pytest.mark.parametrize("number", [STREAMS.start, DROP], ids=["over its grant", "thinned"])
+def test_a_link_is_not_charged_for_what_the_relay_will_drop_of_a_stream(bench, number, layered):
+    """There is no relay's queue here, so all the packets arrive."""
+    (classes := Classes()).change({STREAMS.start: Shaper(PLAN_KBPS, layered)}, [STREAMS.start], Loans())
+    with policing(bench) as classifier:
+        classifier.limit_streams(classes.limits_kbps())
+        began = time.monotonic()
+        assert send_a_burst(bench, V4, 1000, upward=False, priority=MAJOR << 16 | number)[0] == PACKETS
+        allowed_bytes = 125 * PLAN_KBPS * (time.monotonic() - began + STREAM_BURST_NS / 1e9) + 1100
+        charged_bytes = classifier.link_bytes(0, Direction.DOWN).streams
+    assert charged_bytes == 0 if number == DROP else 20_000 < charged_bytes < allowed_bytes

@@ -9,8 +9,9 @@ That needs only the file of households, so a plan holds before any route is know
 The class travels to the gate's queue in the packet's `tc_index`, which leaves its priority and its mark as they were.
 """
 
+import math
 import socket
-from collections.abc import Iterable, Iterator, Sequence, Set
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import suppress
 from ipaddress import IPv6Address, ip_network
 from typing import NamedTuple
@@ -49,6 +50,7 @@ STRANGER = 0  # the number of a household that has no classes yet
 STRANGERS = 256  # that can be noted between two readings. Any others are noted at a later packet
 NO_PLAN = 0  # the number of the plan of a household that has no ceiling
 POLICED_BURST_NS = 250_000_000  # of a plan's rate. Calls have twice as much, so a download's excess is dropped first
+STREAM_BURST_NS = 2_000_000_000  # of a stream's limit, since the gate hears of a raise up to a second late
 NEW_MARK_NS = 2_000_000_000  # A household's marks may be a new stream's if it has sent no unexpected one for so long.
 LINK_LOCAL = "fe80::/10", "ff02::/16"
 
@@ -109,13 +111,15 @@ class Classifier:
         self._links = ebpf.SharedArray(LINKS.stop, _WORDS)
         self._strangers = ebpf.SharedArray(STRANGERS, 2)
         self._plans = ebpf.SharedArray(HOUSEHOLDS.stop, _PLAN_WORDS)
+        self._limits = ebpf.SharedArray(relays.STREAMS.stop, _PLAN_WORDS)  # by a stream's class in the relay's queue
+        self._limits_kbps: Mapping[int, float] = {}
         self._state = ebpf.SharedArray(1, 2)
         self._destinations, self._own = _PrefixSet(), _PrefixSet()
 
     def close(self) -> None:
         for trie in self._prefixes, self._sources, self._destinations.trie, self._own.trie:
             trie.close()
-        for array in self._households, self._links, self._strangers, self._plans, self._state:
+        for array in self._households, self._links, self._strangers, self._plans, self._limits, self._state:
             array.close()
 
     def renew_lease(self, until: float) -> None:
@@ -138,7 +142,13 @@ class Classifier:
     def set_plan(self, plan: int, kbps: Sequence[float]) -> None:
         """Takes the rate of frames in each direction, which may be infinite."""
         for direction, each in enumerate(kbps):
-            self._plans.words[_PLAN_WORDS * plan + _COST + direction] = round(8e6 * 2**_COST_BITS / each)
+            self._plans.words[_PLAN_WORDS * plan + _COST + direction] = _cost(each)
+
+    def limit_streams(self, limits_kbps: Mapping[int, float]) -> None:
+        """Takes the relay's limits by class. It will drop whatever exceeds them, so that is charged to no link."""
+        for number in {number for number, _ in limits_kbps.items() ^ self._limits_kbps.items()}:
+            self._limits.words[_PLAN_WORDS * number + _COST] = _cost(limits_kbps.get(number) or math.inf)
+        self._limits_kbps = limits_kbps
 
     def put(self, prefix: str, household: int, plan: int = NO_PLAN) -> None:
         self._prefixes.put(*_key(prefix), plan << _NUMBER_BITS | household)
@@ -225,6 +235,7 @@ class Classifier:
             ),
             *self._note_large_packet(direction),
             *self._check_lease(),
+            *(self._pass_what_the_relay_drops() if direction is Direction.DOWN else []),
             *_count_offer(direction),
             *(self._queue_or_police(direction, frame_bytes) if queue_device else []),
             *endings,
@@ -276,36 +287,29 @@ class Classifier:
             jump_if(R1, "!=", 0, "matched"),
             "no class",
             jump_if(CLASS, "==", Part.WHOLE.value, "within its plan"),
-            *self._police(direction, "within its plan"),
+            compute(R1, "=", POLICED_BURST_NS),
+            jump_if(CLASS, "!=", Part.CALLS.value, "has its burst"),
+            compute(R1, "*", 2),
+            "has its burst",
+            *_police(self._plans.fd, _PLAN, direction, "within its plan"),
             compute(R1, "=", DROP_CLASS),
             store(4, PACKET, SkBuff.TC_INDEX, R1),
             jump("matched"),
             "within its plan",
         ]
 
-    def _police(self, direction: Direction, label: str) -> Program:
-        """A token bucket, kept as the time until which the plan's rate has been spent. It jumps if the packet fits."""
+    def _pass_what_the_relay_drops(self) -> Program:
+        """The relay's queue comes after the gate's, so a stream's excess has yet to be dropped."""
         return [
-            *look_up(self._plans.fd, _PLAN, label),
-            load(R1, 8, R0, 8 * (_COST + direction)),
-            jump_if(R1, "==", 0, label),
-            load(R2, 4, PACKET, SkBuff.LENGTH),
-            compute(R1, "*", R2),
-            compute(R1, ">>", _COST_BITS),
-            load(R2, 8, STACK, _NOW_NS),
-            load(R3, 8, R0, 8 * (_PAID_UNTIL_NS + direction)),
-            jump_if(R3, ">=", R2, "in debt"),
-            compute(R3, "=", R2),
-            "in debt",
-            compute(R2, "+", POLICED_BURST_NS),
-            jump_if(CLASS, "!=", Part.CALLS.value, "has its burst"),
-            compute(R2, "+", POLICED_BURST_NS),
-            "has its burst",
-            jump_if(R3, ">", R2, "over its plan"),
-            compute(R3, "+", R1),
-            store(8, R0, 8 * (_PAID_UNTIL_NS + direction), R3),
-            jump(label),
-            "over its plan",
+            jump_if(CLASS, "!=", Part.WHOLE.value, "will be sent"),
+            load(R1, 4, PACKET, SkBuff.PRIORITY),
+            compute(R1, "&", 0xFFFF),
+            jump_if(R1, "==", relays.DROP, "pass"),
+            store(4, STACK, _INDEX, R1),
+            compute(R1, "=", STREAM_BURST_NS),
+            *_police(self._limits.fd, _INDEX, Direction.DOWN, "will be sent"),
+            jump("pass"),
+            "will be sent",
         ]
 
     def _pass_probes(self, direction: Direction) -> Program:
@@ -369,7 +373,7 @@ class Classifier:
         ]
 
     def _check_lease(self) -> Program:
-        """It leaves the time in `R0`, and on the stack."""
+        """It leaves the time on the stack."""
         return [
             call(Helper.MONOTONIC_NS),
             store(8, STACK, _NOW_NS, R0),
@@ -469,6 +473,38 @@ def _read_headers(direction: Direction) -> Program:
     ]
 
 
+def _police(map_fd: int, key: int, direction: Direction, label: str) -> Program:
+    """A token bucket, kept as the time until which its rate has been spent. It jumps if the packet fits.
+
+    It expects the bucket's depth in `R1`, in nanoseconds.
+    """
+    return [
+        store(8, STACK, _HEADER, R1),
+        *look_up(map_fd, key, label),
+        load(R1, 8, R0, 8 * (_COST + direction)),
+        jump_if(R1, "==", 0, label),
+        load(R2, 4, PACKET, SkBuff.LENGTH),
+        compute(R1, "*", R2),
+        compute(R1, ">>", _COST_BITS),
+        load(R2, 8, STACK, _NOW_NS),
+        load(R3, 8, R0, 8 * (_PAID_UNTIL_NS + direction)),
+        jump_if(R3, ">=", R2, f"in debt, or {label}"),
+        compute(R3, "=", R2),
+        f"in debt, or {label}",
+        load(R4, 8, STACK, _HEADER),
+        compute(R2, "+", R4),
+        jump_if(R3, ">", R2, f"not {label}"),
+        compute(R3, "+", R1),
+        store(8, R0, 8 * (_PAID_UNTIL_NS + direction), R3),
+        jump(label),
+        f"not {label}",
+    ]
+
+
+def _cost(kbps: float) -> int:
+    return int(8e6 * (1 << _COST_BITS) / kbps)
+
+
 def _if_granted_here(label: str) -> Program:
     """The relay has given each of its own packets and of its streams' a class in its queue, by their priority."""
     ours = htb.MAJOR << 16
@@ -482,9 +518,10 @@ def _if_granted_here(label: str) -> Program:
 
 
 def _count_offer(direction: Direction) -> Program:
-    """It expects the time in `R0`, and leaves the number of the packet's class in `R2`."""
+    """It leaves the number of the packet's class in `R2`."""
     first = 8 * 3 * direction
     return [
+        load(R0, 8, STACK, _NOW_NS),
         load(R1, 4, PACKET, SkBuff.LENGTH),
         jump_if(CLASS, "==", Part.WHOLE.value, "stream offered"),
         jump_if(CLASS, "==", Part.CALLS.value, "call offered"),
