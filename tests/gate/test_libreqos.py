@@ -7,6 +7,7 @@ import pytest
 
 from airfare.daemon.config import ConfigError, parse_config
 from airfare.daemon.settings import Settings, read_listing
+from airfare.model.text import tidy
 from airfare.radio.linux.shaping.pace import PACE_HEADERS
 from tests.gate.test_listing import LIBREQOS
 
@@ -94,8 +95,9 @@ def test_version_3s_file_gives_the_tree_and_the_circuits(config):
     assert way(listing, "10.64.0.1") == ["Hill (t)", "Hill (n)"]
 
 
-def test_a_circuit_of_version_3_has_its_devices_addresses_too(config):
+def test_a_circuit_of_version_3_has_its_devices_addresses_and_not_those_of_an_old_match(config):
     network = version_3()
+    network["circuits"][0]["match"]["prefixes"].append("10.64.0.7/32")
     network["circuits"][0]["devices"] = [{"id": "d", "ipv4": ["10.64.0.1", "10.64.0.9"], "ipv6": ["fd00:1::/56"]}]
     (barn,) = read_listing(config(network=network)).households.listed
     assert barn.prefixes == ("10.64.0.1/32", "10.64.0.9/32", "fd00:1::/56")
@@ -138,3 +140,29 @@ def test_a_relay_that_restarts_beside_a_broken_network_file_has_the_last_good_tr
     settings = Settings(good)
     assert way(settings.listing, "10.64.0.1") == ["Hill", "North"]
     assert "the network.json beside it" in settings.status.refused[0]
+
+
+@pytest.mark.parametrize("name", ["Hill  north", "Hill\u00a0north", " Hill north ", "Mu\u0308hle", "Hill\u2003north"])
+@pytest.mark.parametrize("is_copied", [True, False], ids=["copied", "typed"])
+def test_a_link_of_the_settings_amends_a_site_however_their_name_is_spelled(config, name, is_copied):
+    own = name if is_copied else tidy(name)
+    settings = (
+        f'[[radio.plain_links]]\nname = "{own}"\nmbps = 10\n[[radio.plain_links]]\nname = "Barn"\nparent = "{own}"\n'
+    )
+    listing = read_listing(config(row(1, "10.64.0.1", name), network={name: site(80)}, settings=settings))
+    assert [each.mbps for each in listing.households.way_to(ip_address("10.64.0.1"))] == [10]
+    assert len(listing.households.tree.links) == 2 and not listing.notes
+
+
+@pytest.mark.parametrize("other", ["Hill  north", "Hill\u00a0north", "Hill north\x01", "Hill north" + "h" * 300])
+def test_any_name_that_libreqos_takes_is_read_and_names_that_it_tells_apart_stay_apart(config, other):
+    rows = row(1, "10.64.0.1", "Hill north"), row("\u2019".encode().decode("latin-1"), "10.64.0.2", other)
+    households = read_listing(config(*rows, network={other: site(40), "Hill north": site(80)})).households
+    rates = [households.way_to(ip_address(f"10.64.0.{n}"))[0].mbps * PACE_HEADERS for n in (1, 2)]
+    assert rates == pytest.approx([80, 40]) and all(each.name.isprintable() for each in households.listed)
+
+
+def test_a_rate_that_is_missing_is_noted(config):
+    network = {"North": {"downloadBandwidthMBps": 80, "uploadBandwidthMbps": 20}}
+    notes = read_listing(config(row(1, "10.64.0.1", mbps=0), network=network)).notes
+    assert [note.rpartition(": ")[2] for note in notes] == ["1 (North).", "1 (House 1)."]

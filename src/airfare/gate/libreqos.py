@@ -3,19 +3,23 @@
 Each reader raises ValueError for a file that LibreQoS would refuse as well. `sheet.py` reads `ShapedDevices.csv`.
 """
 
+import re
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from itertools import chain, count
 from typing import Annotated, NamedTuple, TypeAlias
 
 import msgspec
 from msgspec import Meta, Struct
 
-from airfare.gate.sheet import tidy
 from airfare.model.notes import Notes
+from airfare.model.text import tidy
 from airfare.model.tree import MAX_MBPS, MIN_MBPS
 
 NETWORK_FILE = "network.json"
+MAX_NAME_LENGTH = 200
+CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 SCHEMA_VERSION = 2  # of `libreqos_network.json`
 
 _Rate: TypeAlias = Annotated[float, Meta(ge=0)]
@@ -60,9 +64,9 @@ class Circuit(Struct):
 
     @property
     def prefixes(self) -> list[str]:
-        """LibreQoS shapes the devices' addresses, and does not check that `match` has them all."""
+        """LibreQoS shapes the devices' addresses, so `match` may be out of date. It counts only if there are none."""
         addresses = (each for device in self.devices for each in (*device.ipv4, *device.ipv6))
-        return list(dict.fromkeys((*self.match.prefixes, *addresses)))
+        return list(dict.fromkeys(addresses) or self.match.prefixes)
 
 
 @dataclass
@@ -97,6 +101,11 @@ class _NewFile(Struct):
     circuits: list[Circuit] = []
 
 
+def shown(name: str) -> str:
+    """LibreQoS takes any name, such as one that a billing system has encoded twice."""
+    return CONTROL_CHARACTER.sub("\N{REPLACEMENT CHARACTER}", tidy(name))[:MAX_NAME_LENGTH].strip()
+
+
 def is_network(document: object) -> bool:
     """The `network.json` of a flat network is an empty object."""
     if not isinstance(document, dict):
@@ -118,32 +127,40 @@ def read_network(document: object, notes: Notes) -> Network:
 
 
 def _read_sites(document: object, notes: Notes) -> Network:
-    network, names = Network(), set()
+    network, names, taken = Network(), dict[str, str](), set[str]()  # The names are by their keys in the file.
     waiting = list(_children(None, msgspec.convert(document, dict[str, object])))
-    for parent, name, site in waiting:
+    for parent, key, site in waiting:
         is_virtual = site.virtual or site.type == "virtual"  # It only gathers statistics, and limits nothing.
+        alike = chain([shown(key)], (f"{shown(key)[: MAX_NAME_LENGTH - 10]} ({n})".strip() for n in count(2)))
+        name = next(each for each in alike if each and each not in taken)
         shaped_at = parent if is_virtual else name
         waiting += _children(shaped_at, site.children or {})
         if site.id is not None:
             network.by_id[str(site.id)] = shaped_at
-        network.by_name.setdefault(tidy(site.name or name), shaped_at)
+        for spelling in site.name or key, tidy(site.name or key):
+            network.by_name.setdefault(spelling, shaped_at)
         if is_virtual:
             notes.add("Left out virtual sites, and joined their children to their parents", name)
             continue
-        if name in names:
-            raise ValueError(f"two sites are named {name!r}")
-        names.add(name)
+        if key in names:
+            raise ValueError(f"two sites are named {key!r}")
+        names[key] = name
+        taken.add(name)
+        if name != shown(key):
+            notes.add("Numbered sites whose names look the same as others'", name)
+        if site.mbps is None or site.upload_mbps is None:
+            notes.add("Set no limit where sites lack downloadBandwidthMbps or uploadBandwidthMbps", name)
         network.nodes.append(Node(name, parent, _limit(site.mbps), _limit(site.upload_mbps), site.name))
-    network.by_name |= {name: name for name in names}
+    network.by_name |= {tidy(key): name for key, name in reversed(names.items())} | names
     return network
 
 
 def _children(parent: str | None, sites: dict[str, object]) -> Iterator[tuple[str | None, str, _Site]]:
-    for name, about in sites.items():
+    for key, about in sites.items():
         try:
-            yield parent, tidy(name), msgspec.convert(about, _Site, strict=False)
+            yield parent, key, msgspec.convert(about, _Site, strict=False)
         except msgspec.ValidationError as error:
-            raise ValueError(f"site {name!r}: {error}") from None
+            raise ValueError(f"site {key!r}: {error}") from None
 
 
 def _read_version_3(document: object, notes: Notes) -> Network:
@@ -154,11 +171,13 @@ def _read_version_3(document: object, notes: Notes) -> Network:
     if file.match.mode != "ip":
         raise ValueError(f"its circuits are matched by {file.match.mode!r}, and airfare knows households by address")
     for kind, ids in ("nodes", [each.id for each in file.topology]), ("circuits", [each.id for each in file.circuits]):
-        if repeated := [each for each, count in Counter(ids).items() if count > 1]:
+        if repeated := [each for each, times in Counter(ids).items() if times > 1]:
             raise ValueError(f"two {kind} have the id {repeated[0]!r}")
-    counts = Counter(tidy(each.name) for each in file.topology)
+    counts = Counter(shown(each.name) for each in file.topology)
     names = {
-        each.id: name if (name := tidy(each.name)) and counts[name] == 1 else tidy(f"{name} ({each.id})")
+        each.id: name
+        if (name := shown(each.name)) and counts[name] == 1
+        else shown(f"{name[: MAX_NAME_LENGTH // 2]} ({each.id})")
         for each in file.topology
     }
     network = Network(circuits=file.circuits, by_id=dict(names))

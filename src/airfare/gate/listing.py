@@ -17,11 +17,13 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from airfare.gate import libreqos
+from airfare.gate.libreqos import CONTROL_CHARACTER, MAX_NAME_LENGTH
 from airfare.gate.settings import Pool
 from airfare.gate.sheet import BadListing as BadListing
-from airfare.gate.sheet import Row, place_words, read_sheet, tidy
+from airfare.gate.sheet import Row, place_words, read_sheet
 from airfare.model.households import WEIGHTS, ListedHousehold
 from airfare.model.notes import Notes
+from airfare.model.text import tidy
 from airfare.model.tree import StatedLink
 from airfare.radio.linux.kernel import Network
 from airfare.radio.linux.shaping.pace import PACE_HEADERS
@@ -29,7 +31,6 @@ from airfare.radio.linux.shaping.pace import PACE_HEADERS
 MAX_BYTES = 8 * 2**20
 MAX_LISTED = 12_000  # An interface has 16,384 classes for them, which leaves some for uploads.
 MAX_PREFIXES = 50_000
-MAX_NAME_LENGTH = 200
 CEILINGS_MBPS = 0.1, 20_000
 
 
@@ -188,13 +189,16 @@ class _Reading:
         return [each for each in found if each.prefixes]
 
     def _household(self, row: Row) -> ListedHousehold:
-        if len(row.name) > MAX_NAME_LENGTH or re.search(r"[\x00-\x1f\x7f-\x9f]", row.name):
+        name = libreqos.shown(row.name) if self.is_libreqos else row.name
+        if len(name) > MAX_NAME_LENGTH or CONTROL_CHARACTER.search(name):
             raise ValueError(_BAD_NAME)
+        if self.is_libreqos and isinstance(row.place, int) and not all(row.ceilings):
+            self.notes.add("Set no ceiling where circuits have a Max that is empty or 0, which LibreQoS refuses", name)
         if row.weight is not None and not WEIGHTS[0] <= row.weight <= WEIGHTS[1]:
             raise ValueError(f"the weight '{row.weight:g}' must be empty, or from {WEIGHTS[0]} to {WEIGHTS[1]}")
         down, up = map(self._ceiling_kbps, row.ceilings)
         least_down, least_up = (1000 * min(mbps or 0, CEILINGS_MBPS[1]) for mbps in row.minimums)
-        return ListedHousehold(row.name, (), down, up, row.weight or 1.0, least_down, least_up, self._link(row))
+        return ListedHousehold(name, (), down, up, row.weight or 1.0, least_down, least_up, self._link(row))
 
     def _ceiling_kbps(self, mbps: float | None) -> float | None:
         least, most = CEILINGS_MBPS
@@ -206,11 +210,12 @@ class _Reading:
         by_id, by_name = self.network.by_id, self.network.by_name
         if known := next((each for each in row.link_ids if each in by_id), None):
             return by_id[known]
-        if row.link not in by_name and (named := row.link or "".join(row.link_ids[:1])):
+        link = row.link if row.link in by_name else tidy(row.link)
+        if link not in by_name and (named := link or "".join(row.link_ids[:1])):
             if not self.is_libreqos:
                 raise ValueError(f"the plain link {named[:50]!r} is not in the relay's `radio.plain_links`")
             self.notes.add("Put circuits at the top of the tree, since the network has no such nodes", named)
-        return by_name.get(row.link)
+        return by_name.get(link)
 
     def _prefix(self, word: str) -> Network:
         try:

@@ -3,10 +3,11 @@
 import csv
 import io
 import re
-import unicodedata
 from collections.abc import Iterator
 from itertools import chain, islice
 from typing import NamedTuple
+
+from airfare.model.text import tidy
 
 
 class BadListing(Exception):
@@ -72,11 +73,6 @@ def place_words(place: int | str) -> str:
     return f"line {place}" if isinstance(place, int) else place
 
 
-def tidy(text: str) -> str:
-    """So that one name is spelled alike in every file."""
-    return " ".join(unicodedata.normalize("NFC", text).split())
-
-
 def read_sheet(text: str) -> tuple[bool, Iterator[Row]]:
     """Returns whether it is LibreQoS's, and its rows. Both this and they raise BadListing."""
     lines = io.StringIO(text, newline="").readlines()
@@ -100,7 +96,7 @@ def _cells(lines: Iterator[tuple[int, str]], delimiter: str, comment: str) -> It
             continue
         rest = chain([text], (each for _, each in lines))  # A quoted cell may go on for several lines.
         try:
-            cells = list(map(tidy, next(csv.reader(rest, delimiter=delimiter, skipinitialspace=True, strict=True))))
+            cells = list(map(str.strip, next(csv.reader(rest, delimiter=delimiter, skipinitialspace=True, strict=True))))
         except csv.Error as error:
             raise BadListing(line, f"a quotation mark is missing or misplaced ({error})") from None
         if any(cells) and not re.match(comment, cells[0]):
@@ -149,8 +145,8 @@ def _row(form: _Format, headings: list[str], line: int, cells: list[str], delimi
     return Row(
         line,
         row[form.circuit] if form.circuit else None,
-        row.get(form.name) or row[needed],
-        re.findall(r"[^ ,;]+", " ".join(row.get(heading, "") for heading in form.prefixes)),
+        tidy(row.get(form.name) or row[needed]),
+        re.findall(r"[^\s,;]+", " ".join(row.get(heading, "") for heading in form.prefixes)),
         tuple(map(number, form.ceilings)),
         tuple(map(number, form.minimums)),
         number(form.weight),

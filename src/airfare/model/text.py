@@ -1,6 +1,7 @@
 """Reads the text files that people write."""
 
 import errno
+import unicodedata
 from pathlib import Path
 
 
@@ -14,3 +15,8 @@ def decode_text(content: bytes) -> str:
         return content.decode("utf-8-sig")
     except UnicodeDecodeError:
         raise OSError(errno.EILSEQ, "it is not UTF-8 text, so save it as UTF-8") from None
+
+
+def tidy(text: str) -> str:
+    """So that one name is spelled alike in every file."""
+    return " ".join(unicodedata.normalize("NFC", text).split())

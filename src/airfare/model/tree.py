@@ -10,9 +10,10 @@ from itertools import pairwise
 from typing import Annotated, TypeAlias
 
 from msgspec import Meta, Struct
-from msgspec.structs import fields, replace
+from msgspec.structs import fields, force_setattr, replace
 
 from airfare.model.stream import MAX_NAME_BYTES, Prefix
+from airfare.model.text import tidy
 
 MAX_LINKS, MAX_DEPTH = 5000, 24
 MAX_SHARED_LIMITS = 2 * MAX_DEPTH  # on one way, since each link may also be on a channel
@@ -38,6 +39,9 @@ class StatedLink(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=
     station: bool = False  # It takes its parent's airtime, so its bytes cost more if it is the slower of the two.
 
     def __post_init__(self) -> None:
+        for setting in "name", "parent", "channel":
+            if text := getattr(self, setting):
+                force_setattr(self, setting, tidy(text) or text)
         if any(network.prefixlen == 0 for network in self.networks):
             raise ValueError("a plain link's prefix cannot be the whole internet")
         for first, second in pairwise(sorted(self.networks, key=lambda each: (each.version, each))):

@@ -6,6 +6,9 @@ from typing import Annotated
 from urllib.parse import SplitResult, urlsplit
 
 from msgspec import Meta, Struct
+from msgspec.structs import force_setattr
+
+from airfare.model.text import tidy
 
 MOST_RADIOS = 2000
 
@@ -34,6 +37,7 @@ class PolledRadio(Struct, frozen=True, forbid_unknown_fields=True):
 
     def __post_init__(self) -> None:
         """The message leaves out the URL, which may have a password in it."""
+        force_setattr(self, "link", tidy(self.link))
         if "@" in self.url:
             raise ValueError("a radio's `url` must have no user or password, which belong in `credentials_file`")
         if self.place.scheme not in self.kind.schemes or not self.place.hostname or self.place.port == 0:
