@@ -6,6 +6,8 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from airfare.gate.prices import Curves
+from airfare.gate.settings import CURVE
 from airfare.model.quotes import Demand, Draw
 from airfare.radio.frames import BadFrame
 from airfare.radio.linux.interface import Interface
@@ -91,3 +93,20 @@ def test_a_note_that_is_replayed_or_signed_with_another_key_wakes_nobody():
     assert not b.exchange.is_awake
     with pytest.raises(BadFrame):
         stranger.hear(0, at_stranger, frame.payload)
+
+
+@pytest.mark.parametrize("channel", [1, None], ids=["radio", "wire"])
+def test_a_relay_that_has_died_makes_neither_its_own_households_pay_nor_its_neighbours(channel):
+    """Its probes go unanswered, so its link seems to have faded, and to have a long wait."""
+    asked = demands(2)
+    routes = {each.address: Way("air", roof) for each, roof in zip(asked, "bc", strict=True)}
+    exchanges = {"a": Exchange("a", routes.get), "b": Exchange("b", lambda _: GATE), "c": Exchange("c", lambda _: GATE)}
+    for now in (tick * TICK_S for tick in range(150)):
+        is_dead = now > 10
+        dead, living = exchanges["a"].ask(now, asked)
+        tower = Port(channel, {"b": 2000 if is_dead else 50_000, "c": 50_000}, 6000, {}, {"b": 0.2 * is_dead})
+        for name in "ac" if is_dead else "abc":
+            for letter in exchanges[name].step(now, {"air": tower if name == "a" else Port(channel, {"a": 50_000})}):
+                exchanges[letter.to or "a"].hear(now, Way("air", name), letter.note)
+    assert not dead.is_whole and not dead.down.price and living.is_whole
+    assert living.down.price < Curves(CURVE, 1, 0.05).download_price(3000)

@@ -131,6 +131,7 @@ class Exchange:
         self._stepped_at = -math.inf
         self._due_at: dict[str, float] = {}
         self._has_news = False
+        self._partner_since: dict[Way, float] = {}
 
     @property
     def is_awake(self) -> bool:
@@ -165,6 +166,7 @@ class Exchange:
 
     def step(self, now: float, ports: Mapping[str, Port]) -> list[Letter]:
         """Call it about ten times a second while it is awake."""
+        ports = {name: self._without_the_silent(now, name, port) for name, port in ports.items()}
         self._has_news |= any(_has_faded(port, ports.get(name)) for name, port in self._ports.items())
         self._ports = ports
         if now < self._stepped_at + BEAT_S and not self._has_news:
@@ -173,6 +175,7 @@ class Exchange:
         self._forget(now)
         links = self._links()
         self.partners, self.busy = {way: link.kbps for way, link in links.items()}, set()
+        self._partner_since = {way: self._partner_since.get(way, now) for way in links}
         sendings: dict[Way, Sending] = {}  # by link, and for each radio as a whole
         for name, port in ports.items():
             sendings |= (own := self._measure(seconds, name, port, links))
@@ -182,6 +185,12 @@ class Exchange:
         due = [name for name in ports if now + BEAT_S * self._has_news >= self._due_at.get(name, 0)]
         self._has_news = False
         return [letter for name in due for letter in self._letters(now, name, sendings, links)]
+
+    def _without_the_silent(self, now: float, name: str, port: Port) -> Port:
+        """A relay that answers no note may have died. Its unanswered probes then look like a fade and a long wait."""
+        overdue = (way for way, since in self._partner_since.items() if way.port == name and now > since + LASTS_S)
+        silent = {way.neighbour for way in overdue if way not in self._notes}
+        return replace(port, links_kbps={**port.links_kbps, **dict.fromkeys(silent, 0)}) if silent else port
 
     def _take_demands(self, now: float, way: Way, demands: Iterable[Demand]) -> None:
         for demand in demands:
