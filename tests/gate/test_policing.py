@@ -79,6 +79,14 @@ def test_a_plan_holds_before_its_household_has_a_route_or_a_class(bench, number,
     assert 5 <= arrived <= allowed
 
 
+def test_a_plan_holds_while_the_kernel_takes_no_changes_of_classes(bench):
+    with policing(bench) as classifier:
+        classifier.note_classes(1, Direction.DOWN, has_bulk=True, has_calls=True)
+        classifier.renew_lease(time.monotonic() + 3600, classes_until=0)
+        arrived, allowed = send_a_burst(bench, V4, 1000, upward=False)
+    assert 5 <= arrived <= allowed
+
+
 def test_nothing_is_policed_once_the_lease_has_run_out(bench):
     with policing(bench) as classifier:
         classifier.renew_lease(0)

@@ -70,6 +70,7 @@ class Village:
         self.roster.list_households(self.now, self.listed)
 
     def see(self, *addresses):
+        self.roster.write_prefixes()
         self.roster.welcome(self.now, map(ip_address, addresses))
 
     def run(self, seconds, *busy):
@@ -248,6 +249,7 @@ def test_among_thousands_a_busy_household_follows_its_route_within_a_step():
     assert {village.way(each)[0] for each in busy} == {"wlan1"}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("link", ["north", None])
 def test_a_next_router_for_each_household_leaves_none_without_a_place(link):
     village, addresses = Village(), [f"100.64.{n >> 8}.{n & 255}" for n in range(3500)]
@@ -266,3 +268,13 @@ def test_a_household_for_which_no_number_was_free_is_tried_again_while_it_has_tr
     village.tree._free_households += taken
     village.run(1, "10.64.0.1")
     assert village.prefixes["10.64.0.1/32"] in HOUSEHOLDS
+
+
+def test_an_unnamed_public_address_is_a_household_only_while_the_internet_is_not_behind_the_mesh():
+    village, addresses = Village(), ["198.51.100.1", "2001:db8:1:100::1"]
+    village.table.add("2001:db8:1:100::/56", WLAN0)
+    for versions in {4, 6}, {6}, set():
+        village.roster.await_public(versions)
+        village.run(1, *addresses)
+        placed = {each.witness.address.version for each in village.tree.households.values() if each.listed != FARM}
+        assert placed == versions and ("2000::/3" in village.prefixes) == (6 in versions)

@@ -70,7 +70,7 @@ _INDEX, _PORTS, _TRANSPORT, _MARK, _HEADER, _KEY, _PLAN, _NOW_NS, _FAR_KEY = (
 _ADDRESS, _FAR_ADDRESS = _KEY + 4, _FAR_KEY + 4
 _NUMBER_BITS = 16  # A prefix's value has its household's number in these, and its plan's above them.
 _COST_BITS = 10  # of fraction, in the nanoseconds that a byte takes at a plan's rate
-_LEASE_ENDS_NS, _HAS_NEW_MARK = 0, 1  # the words that concern no one household
+_LEASE_ENDS_NS, _CLASSES_END_NS, _HAS_NEW_MARK = 0, 1, 2  # the words that concern no one household
 _COST, _PAID_UNTIL_NS, _PLAN_WORDS = 0, 2, 4  # A plan's record has each of the first two for each direction.
 
 
@@ -113,7 +113,7 @@ class Classifier:
         self._plans = ebpf.SharedArray(HOUSEHOLDS.stop, _PLAN_WORDS)
         self._limits = ebpf.SharedArray(relays.STREAMS.stop, _PLAN_WORDS)  # by a stream's class in the relay's queue
         self._limits_kbps: Mapping[int, float] = {}
-        self._state = ebpf.SharedArray(1, 2)
+        self._state = ebpf.SharedArray(1, 3)
         self._destinations, self._own = _PrefixSet(), _PrefixSet()
 
     def close(self) -> None:
@@ -122,8 +122,9 @@ class Classifier:
         for array in self._households, self._links, self._strangers, self._plans, self._limits, self._state:
             array.close()
 
-    def renew_lease(self, until: float) -> None:
-        """Takes a time on the monotonic clock."""
+    def renew_lease(self, until: float, classes_until: float = math.inf) -> None:
+        """Takes times on the monotonic clock. After the second the classes may be stale, and are not used."""
+        self._state.words[_CLASSES_END_NS] = round(min(classes_until, until) * 1e9)
         self._state.words[_LEASE_ENDS_NS] = round(until * 1e9)
 
     def expect_streams(self, destinations: Set[str]) -> None:
@@ -280,6 +281,11 @@ class Classifier:
             compute(R1, "+", FRAMING_BYTES),
             "sized",
             jump_if(R1, ">", frame_bytes, "no class"),
+            store(4, STACK, _INDEX, 0),
+            *look_up(self._state.fd, _INDEX, "no class"),
+            load(R1, 8, R0, 8 * _CLASSES_END_NS),
+            load(R2, 8, STACK, _NOW_NS),
+            jump_if(R2, ">", R1, "no class"),
             jump_if(CLASS, "==", Part.WHOLE.value, "matched"),
             load(R1, 8, RECORD, 8 * (_CLASSES + direction)),
             compute(R1, ">>", CLASS),
@@ -380,8 +386,8 @@ class Classifier:
             store(4, STACK, _INDEX, 0),
             *look_up(self._state.fd, _INDEX, "pass"),
             load(R1, 8, R0, 8 * _LEASE_ENDS_NS),
-            load(R0, 8, STACK, _NOW_NS),
-            jump_if(R0, ">", R1, "pass"),
+            load(R2, 8, STACK, _NOW_NS),
+            jump_if(R2, ">", R1, "pass"),
         ]
 
     def _count_crossing(self, direction: Direction) -> Program:

@@ -7,7 +7,7 @@ other joins it once the classifier has noted its traffic, and leaves it when it 
 
 import math
 from collections import Counter, OrderedDict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from contextlib import contextmanager
 from dataclasses import dataclass
 from heapq import nsmallest
@@ -18,7 +18,7 @@ from typing import Protocol
 from airfare.gate.classifier import NO_PLAN, STRANGER
 from airfare.gate.nodes import HEADERS, Household
 from airfare.gate.numbers import DIRECTIONS, HOUSEHOLDS, Direction
-from airfare.gate.settings import OTHERS, GateSettings
+from airfare.gate.settings import OTHERS, PUBLIC, GateSettings
 from airfare.gate.tree import Tree
 from airfare.gate.ways import Entrances, Key, Route, address_in, own_addresses_in
 from airfare.model.households import Households, ListedHousehold
@@ -86,6 +86,7 @@ class Roster:
         self._named_on: Counter[str | None] = Counter()  # by interface, the households that the settings name
         pools = *settings.households, *OTHERS.households
         self._pools = {half.prefix for pool in pools if not pool.uploads_to for half in pool.halves}
+        self._public = GateSettings()
         self._unwritten = list(self._pools)  # prefixes whose entries in the classifier may be out of date
         self._moved: list[Household] = []  # whose packets still go to their old classes
         self._rerouted_at = -math.inf
@@ -117,10 +118,22 @@ class Roster:
             if self._tree.households.get(key) in self._tree.busy:
                 self._unplaced.move_to_end(key, last=False)
 
-    def welcome(self, now: float, strangers: Iterable[Address]) -> None:
-        """A flood of forged addresses is taken in slowly, and takes only the places of idle households."""
+    def await_public(self, versions: Set[int]) -> None:
+        """Takes the versions of IP in which the way to the internet is not through the mesh."""
+        before, self._public = self._public, GateSettings(tuple(PUBLIC[each] for each in sorted(versions)))
+        self._unwritten += [each.prefix for each in set(before.households) ^ set(self._public.households)]
+        for key in list(self._unlisted) if set(before.households) - set(self._public.households) else ():
+            if self._household_at(address_in(key[0])) is None:
+                self._forget(key)
+
+    def write_prefixes(self) -> bool:
+        """Some of those that are out of date. Returns whether all are written, which comes before any placing."""
         for prefix in [self._unwritten.pop() for _ in self._unwritten[:PREFIXES_AT_ONCE]]:
             self._write(prefix)
+        return not self._unwritten
+
+    def welcome(self, now: float, strangers: Iterable[Address]) -> None:
+        """A flood of forged addresses is taken in slowly, and takes only the places of idle households."""
         seen = ((address, each) for address in strangers if (each := self._household_at(address)))
         newcomers = ((address, each) for address, each in seen if self._is_a_newcomer(now, each.prefixes))
         for address, household in islice(newcomers, STRANGERS_AT_ONCE):
@@ -169,7 +182,8 @@ class Roster:
         return self._tree.households.get(listed.prefixes) if listed else None
 
     def _household_at(self, address: Address) -> ListedHousehold | None:
-        return self._listed.at(address) or self._settings.household_at(address) or OTHERS.household_at(address)
+        pooled = (each.household_at(address) for each in (self._settings, OTHERS, self._public))
+        return self._listed.at(address) or next(filter(None, pooled), None)
 
     def _number_plans(self, listed: dict[Key, ListedHousehold]) -> None:
         for key in self._plans.keys() - listed.keys():
@@ -297,7 +311,8 @@ class Roster:
         household = self._listed.by_prefix.get(prefix) or self._settings.household_at(address_in(prefix))
         key = household.prefixes if household and prefix in household.prefixes else (prefix,)
         placed = self._tree.households.get(key)
-        if placed or key in self._plans or prefix in self._pools:
+        is_awaited = prefix in self._pools or any(prefix == each.prefix for each in self._public.households)
+        if placed or key in self._plans or is_awaited:
             self._prefixes.put(prefix, placed.number if placed else STRANGER, self._plans.get(key, NO_PLAN))
         else:
             self._prefixes.remove(prefix)
