@@ -82,3 +82,30 @@ async def run():
 uvloop.run(run())
 """
     subprocess.run([sys.executable, "-c", script], check=True)
+
+
+def test_a_connection_that_is_being_answered_outlasts_the_idle_ones_of_its_address():
+    async def answer(request):
+        if "slow" in request.query:
+            has_begun.set()
+            await may_end.wait()
+        return web.Response(status=204)
+
+    async def run():
+        async with (
+            asyncio.timeout(60),
+            serving(app, "127.0.0.1", 0, public=Public(5, 3)) as port,
+            AsyncExitStack() as stack,
+        ):
+            answers = []
+            for query in b"slow", *[b""] * 6:
+                reader, writer = await asyncio.open_connection("127.0.0.1", port)
+                stack.enter_context(closing(writer)).write(b"GET /?%b HTTP/1.1\r\nHost: origin\r\n\r\n" % query)
+                answers.append(asyncio.create_task(reader.readline()))
+                await (has_begun.wait() if query else answers[-1])
+            may_end.set()
+            return await asyncio.gather(*answers)
+
+    app, has_begun, may_end = web.Application(), asyncio.Event(), asyncio.Event()
+    app.router.add_get("/", answer)
+    assert [line.split()[1] for line in asyncio.run(run())] == [b"204"] * 7

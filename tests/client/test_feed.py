@@ -260,6 +260,16 @@ def test_a_sender_that_subscribes_again_for_new_versions_stalls_if_that_gets_no_
     play(story)
 
 
+def test_a_cause_that_a_later_relay_has_added_stalls_no_other_stream(play):
+    async def story(home, client):
+        async with following(home, client, "good") as (good, goods), following(home, client, "odd") as (odd, odds):
+            grant = {"stream": "odd", "version": [1, 2], "state": "stalled", "cause": {"why": "new", "dead_end": "new"}}
+            await home.tell({odd: grant, good: active("good", 2)}, alive=True)
+            assert ((await odds.get()).version, await goods.get()) == ((1, 2), active("good", 2))
+
+    play(story)
+
+
 def test_a_heartbeats_patience_puts_off_a_stall_until_a_grant_takes_it_back(play, monkeypatch):
     async def story(home, client):
         async with following(home, client, "news") as (id, changes):

@@ -133,7 +133,26 @@ def test_a_repeated_start_says_how_long_it_has_waited(monkeypatch):
     monkeypatch.setattr("airfare.client.http.time", lambda: 1800000000.5)
     asyncio.run(run())
     assert bodies[1].keys() <= {"to", "ladder", "priority", "weight", "asked_at", "port", "match", "new_name"}
-    assert paths == [f"/v1/streams/news?waited_s={waited_s}&number=new&clock=1800000000.50" for waited_s in (0, 7)]
+    clocks = {0: "1800000000.60", 7: "1800000008.40"}
+    assert paths == [f"/v1/streams/news?waited_s={waited_s}&number=new&clock={at}" for waited_s, at in clocks.items()]
+
+
+@pytest.mark.parametrize("step_s", [-3600, 3600])
+def test_a_step_of_the_clock_between_two_starts_of_a_stream_is_no_time_spent_waiting(monkeypatch, step_s):
+    clocks, steps = [], iter([0, step_s])
+
+    async def attempt(self, method, path, shape, body):
+        clocks.append(float(path.rpartition("clock=")[2]))
+        return Reply(Result.REFUSED)
+
+    async def run():
+        async with Client("relay") as client:
+            await client.start(NEWS), await client.start(NEWS)
+
+    monkeypatch.setattr(Client, "_try", attempt)
+    monkeypatch.setattr("airfare.client.http.time", lambda: time.time() + next(steps))
+    asyncio.run(run())
+    assert clocks == pytest.approx([time.time()] * 2, abs=60)
 
 
 def test_a_refusal_is_raised_with_its_cause():

@@ -1,5 +1,6 @@
 """Viewers whom packets reach although no stream can."""
 
+import asyncio
 import json
 
 import pytest
@@ -10,7 +11,7 @@ from airfare_video.viewers.booking import Status, Terms
 from airfare_video.viewers.reservation import ASK_AGAIN_S
 from airfare_video.viewers.throughput import Throughput
 from tests.video.home import Home, fetch, in_a_loop, origin, until, until_told
-from tests.video.titles import auto, segment
+from tests.video.titles import auto, box, segment
 
 PASSABLE = DeadEnd.MULTIPATH, DeadEnd.NO_RELAY, DeadEnd.NO_CAPACITY, DeadEnd.TOO_FAR
 
@@ -86,3 +87,18 @@ def test_the_estimate_of_a_path_falls_at_once_and_rises_by_half_the_way():
         throughput.note(connection, acknowledged, busy_s * 1_000_000)
         estimates.append(throughput.kbps)
     assert estimates == [4000, 1000, 1000, 2000]
+
+
+@pytest.mark.xfail(
+    strict=True, reason="The origin times its connection to the proxy, whose buffers take a whole segment."
+)
+@in_a_loop
+async def test_behind_a_proxy_a_steered_viewer_with_no_grant_stays_at_what_its_path_carries(title, monkeypatch):
+    monkeypatch.setattr("airfare_video.viewers.chooser.STEADY_SEGMENTS", 0)
+    for number in range(1, 5):
+        (title / f"low-{number:02}.m4s").write_bytes(segment("low", number) + box(b"free", bytes(40_000)))
+    async with origin(title, refusing(DeadEnd.MULTIPATH)) as proxy:
+        for number in range(1, 5):
+            content = await fetch(proxy, auto(number), headers={"X-Forwarded-For": "10.0.0.9"})
+            assert content.startswith(segment("low", number))
+            await asyncio.sleep(len(content) / 125 / 600)  # The proxy passes it on at 600 kbps.

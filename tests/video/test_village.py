@@ -382,3 +382,20 @@ async def test_a_village_serves_each_segment_of_a_packager_that_goes_round_a_few
                 await asyncio.sleep(0.02)
             content = await fetch(villager, f"/{newest % names}.ts", allow_redirects=False)
             assert content == transport_stream() + b"%d" % newest
+
+
+@in_a_loop
+async def test_a_channel_that_the_village_has_no_room_for_comes_from_the_town(channel, monkeypatch):
+    monkeypatch.setattr("airfare_video.origin.village_titles.MAX_SCREENS", 2)
+    async with valley(channel) as it:
+        await until_the_village_is(True, it)
+        ports = []
+        for number in 0, 1, 2, 0:
+            if not (channel / f"news{number}").exists():
+                write_title(channel / f"news{number}", live=True)
+            house = {"X-Forwarded-For": f"10.1.0.{len(ports) + 1}"}
+            ports.append(
+                (await it.player.get(f"/news{number}/manifest.mpd", headers=house, raise_for_status=True)).url.port
+            )
+        town, village = URL(root(it.player)).port, URL(root(it.villager)).port
+        assert ports == [village, village, town, village]

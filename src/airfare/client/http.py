@@ -18,6 +18,7 @@ from yarl import URL
 
 from airfare.client.addresses import own_addresses
 from airfare.client.caps import CapOrder
+from airfare.client.decoding import decode
 from airfare.client.doubts import Doubts
 from airfare.client.errors import (
     ATTEMPT_S,
@@ -41,7 +42,7 @@ from airfare.model.households import HouseholdAnswer, ListedHousehold
 from airfare.model.ladder import Kbps, Ladder
 from airfare.model.quotes import Demand, Demands, Quote
 from airfare.model.status import Problem, RelayStatus, SessionStatus, SettingsStatus
-from airfare.model.stream import BUSY, Reply, Result, Stream
+from airfare.model.stream import BUSY, MAX_STREAMS, Reply, Result, Stream
 from airfare.model.tree import StatedLink
 
 CLOSING_S = 0.1  # for a WebSocket's closing handshake, which a silent home never finishes
@@ -80,6 +81,7 @@ class Client:
         )
         self._busy_retries = asyncio.Semaphore(MAX_BUSY_RETRIES)
         self._cap_orders: WeakValueDictionary[str, CapOrder] = WeakValueDictionary()
+        self._clock_offsets: dict[float, float] = {}  # by `asked_at`, the latest last
         self._partings = Partings(closing_s)
         self.feed = GrantFeed(self._open_websocket)
         """The one connection on which all of this client's senders follow their streams."""
@@ -115,15 +117,23 @@ class Client:
         body = msgspec.to_builtins(stream.without_sender())
         body["new_name"] = new_name
         path, sent_at = _stream_path(body.pop("name")), monotonic()
+        offset_s = self._clock_offset_s(stream.asked_at, sent_at)
 
         async def attempt(number: str) -> Reply:
-            sender = await self._sender_of(stream)
+            sender, now = await self._sender_of(stream), monotonic()
             query = _query(
-                waited_s=int(monotonic() - sent_at), asker=asker, **sender, number=number, clock=f"{time():.2f}"
+                waited_s=int(now - sent_at), asker=asker, **sender, number=number, clock=f"{now + offset_s:.2f}"
             )
             return await self._try("PUT", path + query, Reply, body)
 
         return await self._retry(self._taking_turns_once_busy(self._numbered(attempt)))
+
+    def _clock_offset_s(self, asked_at: float, now: float) -> float:
+        """From the monotonic clock to the one that gave `asked_at`. A later step of that is no time spent waiting."""
+        offset_s = self._clock_offsets[asked_at] = self._clock_offsets.pop(asked_at, time() - now)
+        if len(self._clock_offsets) > MAX_STREAMS:
+            del self._clock_offsets[next(iter(self._clock_offsets))]
+        return offset_s
 
     async def cap(
         self, name: str, kbps: Kbps | None, *, own_number: int | None = None, receipt: str | None = None
@@ -328,11 +338,14 @@ class Client:
         if response.status not in REPLY_STATUSES:
             raise self._failure(response.status, answer)
         try:
-            return msgspec.json.decode(answer, type=shape)
+            decoded = decode(answer, shape)
         except msgspec.DecodeError as error:
             if (reply := _as_reply(answer)) and reply.result is Result.UNKNOWN:
                 raise UnknownStream("the relay has no such stream") from error
             raise Rejected(f"{self.url} does not answer as a relay would") from error
+        if isinstance(decoded, Reply) and decoded.result is Result.UNAVAILABLE:
+            raise Unreachable(f"{self.url} has given a result that this library does not know")
+        return decoded
 
     def _at(self, path: str) -> URL:
         try:
@@ -368,7 +381,7 @@ def _rejecting_bad_settings() -> Iterator[None]:
 
 def _as_reply(answer: bytes) -> Reply | None:
     try:
-        return msgspec.json.decode(answer, type=Reply)
+        return decode(answer, Reply)
     except msgspec.DecodeError:
         return None
 

@@ -19,6 +19,8 @@ from enum import StrEnum
 from typing import NamedTuple
 from urllib.parse import quote, unquote, unquote_to_bytes
 
+from msgspec.structs import replace
+
 from airfare_video.errors import Missing
 from airfare_video.manifests.title import Part, folder_of, path_of, suffix_of
 
@@ -28,6 +30,11 @@ _ESCAPE = re.compile(r"%([\da-fA-F]{2})")
 _UNRESERVED = string.ascii_letters + string.digits + "-._~"
 _DELIMITERS = "!$&'()*+,;=:@"
 """A server may read these differently if they are percent-encoded."""
+
+OUR_PARAMETERS = ("CMCD=", "airfare-")
+"""Those in a query that are for the origin, and not for its source."""
+LONG_QUERY, LONGEST_REF = 200, 8192
+_SAME_PARAMETERS = re.compile(r"airfare-(\d{1,4})-(\d{1,4})")
 
 VARIANT_OF = "airfare-of"
 """In a variant's URL, the ref of its title. Without it, the player knows no lower rendition to fall back on."""
@@ -52,7 +59,8 @@ class Mark(NamedTuple):
 
     def on(self, ref: str) -> str:
         """The ref with this mark. Refs in the same folder are written without it, to keep playlists short."""
-        return with_query(ref, self._written(folder_of(ref)))
+        header = self.header and replace(self.header, ref=_abridged(self.header.ref, ref))
+        return with_query(ref, self._replace(title=_abridged(self.title, ref), header=header)._written(folder_of(ref)))
 
     @property
     def query(self) -> str:
@@ -74,7 +82,7 @@ class Mark(NamedTuple):
             named = unquote(field) if field.startswith("/") else folder_of(ref) + unquote(field)
             if "/." in unquote(path_of(named)):
                 raise Missing
-            return named
+            return _unabridged(named, ref)
 
         if (role := next((role for role in Role if role in query), None)) is None:
             return None
@@ -84,6 +92,43 @@ class Mark(NamedTuple):
         player, title, span, header, header_span = found.groups()
         header_part = Part(whole(header), header_span and f"bytes={header_span}") if header else None
         return cls(role, player, whole(title), span and f"bytes={span}", header_part)
+
+
+def _abridged(named: str, ref: str) -> str:
+    """Writes `airfare-2-9` in place of parameters that are the same as the ref's own, from number 2 up to 9.
+
+    Jellyfin repeats a query of over 1 kB in every URL. With three copies, a URL is too long for ffmpeg and the origin.
+    """
+    if len(_query(named)) < LONG_QUERY:
+        return named
+    places = {parameter: at for at, parameter in enumerate(_sources_parameters(ref))}
+    parts: list[str | range] = []
+    for parameter in _query(named)[1:].split("&"):
+        if (at := places.get(parameter)) is None:
+            parts.append(parameter)
+        elif parts and isinstance(run := parts[-1], range) and run.stop == at:
+            parts[-1] = range(run.start, at + 1)
+        else:
+            parts.append(range(at, at + 1))
+    written = (each if isinstance(each, str) else f"airfare-{each.start}-{each.stop}" for each in parts)
+    return f"{path_of(named)}?{'&'.join(written)}"
+
+
+def _unabridged(named: str, ref: str) -> str:
+    """Raises Missing if `_abridged` cannot have written it."""
+    if "airfare-" not in _query(named):
+        return named
+    own, parameters, length = _sources_parameters(ref), [], 0
+    for parameter in _query(named)[1:].split("&"):
+        run = _SAME_PARAMETERS.fullmatch(parameter)
+        parameters.append("&".join(own[int(run[1]) : int(run[2])]) if run else parameter)
+        if (length := length + len(parameters[-1])) > LONGEST_REF:
+            raise Missing
+    return f"{path_of(named)}?{'&'.join(parameters)}"
+
+
+def _sources_parameters(ref: str) -> list[str]:
+    return [each for each in _query(ref)[1:].split("&") if not each.startswith(OUR_PARAMETERS)]
 
 
 class TrackName(NamedTuple):

@@ -37,10 +37,10 @@ FROM_VILLAGE = "airfare-village"
 """In that URL too, if the browser is watching from its village."""
 TCP_INFO_MIN_RTT = struct.Struct("148xI")
 """Where Linux's `tcp_info` has the shortest round trip, in microseconds."""
+PROXYS_ROUND_TRIP = "X-Forwarded-Rtt"
+"""From a proxy to its viewer, in microseconds. The origin's own connection says nothing of that."""
 _RELAY, _SCREEN = re.compile(r"/to/([^/]+)(?=/)"), re.compile(r"/screen/([\w-]{1,64})(?=/)")
 _CMCD_MEMBER = re.compile(r'([a-z][\w.-]*)(?:=("(?:[^"\\]|\\.)*"|[^,]*))?')
-_OURS = ("CMCD=", "airfare-")
-"""Query parameters that are for the origin, and not for its source."""
 
 
 @dataclass(frozen=True)
@@ -54,6 +54,7 @@ class Ask:
     credentials: Mapping[str, str]  # headers for the source, which decides who may watch
     mark: Mark | None
     variant_of: str | None  # the title from whose playlist the player has this URL, if it is not steered
+    is_proxied: bool = False  # by a proxy that is trusted
 
     @property
     def part(self) -> Part:
@@ -79,7 +80,9 @@ class Ask:
 
     @property
     def round_trip_s(self) -> float:
-        """The shortest that the kernel has measured on this connection."""
+        """The shortest that the kernel has measured on this connection, or that a proxy has lately told of."""
+        if self.is_proxied:
+            return self.household.round_trips.least_s
         if (tcp := self.request.get_extra_info("socket")) is None:
             return 0
         info = tcp.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_MIN_RTT.size)
@@ -121,7 +124,7 @@ class Places:
         except (ValueError, msgspec.ValidationError):
             raise web.HTTPBadRequest(text="The request names no relay or address that could exist.") from None
         prefix, screen = to[0] if to else "", _session_id(request)
-        kept = "&".join(parameter for parameter in query.split("&") if not parameter.startswith(_OURS))
+        kept = "&".join(parameter for parameter in query.split("&") if not parameter.startswith(names.OUR_PARAMETERS))
         ref = source.canonical(path.removeprefix(prefix) + (f"?{kept}" if kept else ""))
         if not ref.startswith("/") or "/." in path_of(ref):  # It would seem to be in one title's folder, and leave it.
             raise Missing
@@ -134,7 +137,10 @@ class Places:
         if "airfare-segment-of" in request.query:  # Release 1.1 sent other renditions under such a URL.
             raise Missing("The video's server has been upgraded. Open the video again.")
         mark, variant_of = Mark.parse(request.query, ref), names.title_of_variant(request.query)
-        return Ask(request, address, audience.household(place), screen, prefix, ref, credentials, mark, variant_of)
+        its, is_proxied = audience.household(place), self.is_proxy(request.remote or "")
+        if is_proxied and (round_trip_us := request.headers.get(PROXYS_ROUND_TRIP, "")[:9]).isdecimal():
+            its.round_trips.note(int(round_trip_us) / 1e6)
+        return Ask(request, address, its, screen, prefix, ref, credentials, mark, variant_of, is_proxied)
 
     def _has_a_prefix(self, address: IPv4Address | IPv6Address) -> bool:
         """Whether its household has a whole /64. It has not if parts of that lie in different places."""

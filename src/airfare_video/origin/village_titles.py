@@ -22,7 +22,7 @@ from airfare_video.sources.renditions import POLL_S, Chosen
 from airfare_video.sources.source import Body
 from airfare_video.sources.village import IS_CHANNEL, MANIFEST_FRESH_S, Village, held
 from airfare_video.tasks import Result
-from airfare_video.viewers.household import Household
+from airfare_video.viewers.household import MAX_SCREENS, Household
 from airfare_video.viewers.viewer import Viewer
 
 CHANNELS_A_HOUSEHOLD = 2
@@ -151,11 +151,12 @@ class VillageTitles(Titles):
         """Whether the village takes that channel for this household, or for a neighbour."""
         now = time.monotonic()
         sponsored = [each for each in self._channels.values() if each.sponsor and now < each.sponsored_at + SPONSORED_S]
+        own = sum(each.sponsor is household for each in sponsored)
         if any(each is channel for each in sponsored):
             if channel.sponsor is not household:
                 return True
-        elif sum(each.sponsor is household for each in sponsored) >= CHANNELS_A_HOUSEHOLD:
-            return False
+        elif len(sponsored) >= MAX_SCREENS or own >= CHANNELS_A_HOUSEHOLD:
+            return False  # The town takes each channel for one of the village's screens.
         channel.sponsor, channel.sponsored_at = household, now
         return True
 

@@ -106,14 +106,18 @@ class Cache:
 class Memo:
     """Works on manifests in a thread, where a long one holds up no video, and does the same work only once."""
 
-    def __init__(self, most_bytes: int) -> None:
-        self._most_bytes = most_bytes
+    def __init__(self, most_bytes: int, scale: Callable[[], float] = lambda: 1) -> None:
+        """`scale` gives the factor by which its bounds are raised at present."""
+        self._most_bytes, self._scale, self._bytes = most_bytes, scale, 0
         self._jobs: dict[tuple[Hashable, int], asyncio.Task[Any]] = {}
 
     async def result(self, key: Hashable, size: int, work: Callable[[], Result]) -> Result:
         """`key` holds all that the work depends on. `size` is that of the manifest, and counts against the bound."""
-        job = self._jobs.pop((key, size), None) or start_in_thread(work)
-        self._jobs[key, size] = job
-        while len(self._jobs) > MAX_RESULTS or sum(size for _, size in self._jobs) > self._most_bytes:
-            del self._jobs[next(iter(self._jobs))]
+        if (job := self._jobs.pop((key, size), None)) is None:
+            job = start_in_thread(work)
+            self._bytes += size
+        self._jobs[key, size], scale = job, self._scale()
+        while len(self._jobs) > scale * MAX_RESULTS or self._bytes > scale * self._most_bytes:
+            del self._jobs[oldest := next(iter(self._jobs))]
+            self._bytes -= oldest[1]
         return cast(Result, await outlasting(job))

@@ -2,6 +2,7 @@
 
 import socket
 import struct
+import time
 from contextlib import suppress
 
 from airfare.model.ladder import Kbps
@@ -10,6 +11,18 @@ TCP_INFO = struct.Struct("120xQ40xQQ")
 """In Linux's `tcp_info`: the bytes acknowledged, the microseconds spent sending, and those that the reader held up."""
 LEAST_BYTES = 16_384
 """Fewer say more about the round trip than about the rate."""
+ROUND_TRIP_KEPT_S = 300.0
+
+
+class RoundTrips:
+    """A proxy's figure includes the queue on the path, so the least of its recent ones counts."""
+
+    def __init__(self) -> None:
+        self.least_s = self._least_at = 0.0
+
+    def note(self, round_trip_s: float) -> None:
+        if not self.least_s or round_trip_s <= self.least_s or time.monotonic() > self._least_at + ROUND_TRIP_KEPT_S:
+            self.least_s, self._least_at = round_trip_s, time.monotonic()
 
 
 class Throughput:
