@@ -26,6 +26,7 @@ PARAMETERS = {
     "from": "The caller's own addresses, between commas, to show that no proxy stands between. In place of `source`",
     "asker": "A random whole number. A stop that gives one stops only a stream whose first start gave the same",
     "clock": "The Unix time at which this request is sent, by the clock that gave `asked_at`",
+    "waited_s": "For a start that is repeated, the seconds since it was first sent",
     "number": "`new`, or the two parts of the number in the last answer, as in `3,41`",
     "redirect": "`true` in the URL of a redirect, so that any later number comes by a redirect too",
     "version": "The last version that the sender has applied, as in `3,41`",
