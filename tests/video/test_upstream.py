@@ -63,7 +63,7 @@ async def server(title, asked):
             case ["garbled.m3u8"]:
                 return web.Response(text="#EXTM3U\n#EXT-X-STREAM-INF:CODECS=1\na.m3u8\n")
             case ["endless.m3u8"]:
-                return web.Response(body=bytes(5_000_000))
+                return web.Response(body=bytes(9_000_000))
             case ["dripping.m3u8"] if asked.count(request.raw_path) == 1:
                 await (response := web.StreamResponse()).prepare(request)
                 while True:

@@ -16,7 +16,6 @@ import re
 import secrets
 import time
 from collections.abc import Container
-from contextlib import suppress
 from dataclasses import dataclass, field
 from ipaddress import ip_address
 from typing import NamedTuple
@@ -170,17 +169,16 @@ class Interventions:
     def serial_of(self, name: str) -> int:
         return self._names.serial_of(name)
 
-    async def read(self, client: Client, name: str) -> SessionStatus | None:
+    async def read(self, client: Client, name: str, within_s: float | None = None) -> SessionStatus | None:
         """Takes in a stream's cap and stop. Returns None if the relay has no such stream. Raises ClientError."""
-        async with self._reading:
-            try:
-                with suppress(UnknownStream):
-                    async with asyncio.timeout(READ_S):
-                        self.note(session := await client.session(name))
-                        return session
-            except TimeoutError:
-                raise ClientError(f"the relay cannot show {name} just now") from None
-        return None
+        try:
+            async with asyncio.timeout(within_s or READ_S), self._reading:
+                self.note(session := await client.session(name))
+                return session
+        except UnknownStream:
+            return None
+        except TimeoutError:
+            raise ClientError(f"the relay cannot show {name} just now") from None
 
     def note(self, session: SessionStatus) -> None:
         """Takes in what the relay says of a stream. Of several, give it the latest first."""

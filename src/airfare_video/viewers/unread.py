@@ -53,18 +53,20 @@ class UnreadStreams:
 
     def note_unread(self, names: Collection[str]) -> None:
         """Their households are held until a listing has those streams."""
-        if names:
-            self._add(names)
+        if self._add(names):
             self._save()
 
-    def _add(self, names: Collection[str]) -> None:
-        now = time.monotonic()
+    def _add(self, names: Collection[str]) -> bool:
+        """Returns whether any is new."""
+        now, has_added = time.monotonic(), False
         for name in names:
             viewing = self._memory.get(name, Viewing)
             if (parts := self._names.parse(name)) and parts["household"] and not (viewing and viewing.was_left):
                 streams = self._since.setdefault(parts["household"], {})
                 if name not in streams:
                     streams[name], self._stops_end_at[parts["household"]] = now, now + TURNED_AWAY_S
+                    has_added = True
+        return has_added
 
     def note_listing(
         self,
