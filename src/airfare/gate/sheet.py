@@ -96,7 +96,8 @@ def _cells(lines: Iterator[tuple[int, str]], delimiter: str, comment: str) -> It
             continue
         rest = chain([text], (each for _, each in lines))  # A quoted cell may go on for several lines.
         try:
-            cells = list(map(str.strip, next(csv.reader(rest, delimiter=delimiter, skipinitialspace=True, strict=True))))
+            rows = csv.reader(rest, delimiter=delimiter, skipinitialspace=True, strict=True)
+            cells = list(map(str.strip, next(rows)))
         except csv.Error as error:
             raise BadListing(line, f"a quotation mark is missing or misplaced ({error})") from None
         if any(cells) and not re.match(comment, cells[0]):
