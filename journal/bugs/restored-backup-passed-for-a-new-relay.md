@@ -8,4 +8,4 @@
 
 **The fix.** A restored or damaged store voids that mark, and deletes it before it takes a new stamp. A backup from before the relay's very first start has no store, and still cannot be told from a new installation.
 
-**The test.** `tests/daemon/test_restored_new_relay.py`.
+**The test.** `tests/daemon/test_restored_relay.py`.

@@ -177,7 +177,7 @@ def test_the_bookings_of_a_restored_store_take_no_room_before_the_streams_are_kn
     assert run(folders[:1], lambda town: town.book()) == 200
     time.sleep(0.02)  # Birth times have the grain of the kernel's tick.
     restored = [shutil.copytree(folders[0], tmp_path / "restored")]
-    assert run(restored, story) == (["council"], {}, False)
+    assert run(restored, story) == run(restored, story) == (["council"], {}, False)
 
 
 def put_old_files(folders, *contents):

@@ -41,8 +41,10 @@ class Copies:
             old_copies = migration.take_old_copies(disk, name)
         except DecodeError as error:
             raise ValueError(f"a ledger is damaged: {error}") from None
-        if name not in self._labelled:  # A restored copy does not show that this box was serving.
+        if name not in self._labelled and TRACE in disk.image:
+            # A restored copy does not show that this box was serving.
             self.trace = Trace(self.trace.uptime, skew=self.trace.skew)
+            disk.put(TRACE, self.trace)  # with the new label, or the next start would believe the old trace
         for home, facts in old_copies.items():
             self._by_home.setdefault(home, Copy(migration.first_copy(name)))
             for fact in facts:

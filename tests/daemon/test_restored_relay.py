@@ -1,4 +1,4 @@
-"""A backup from before a relay was first ready does not make it new again."""
+"""A relay that was restored from a backup does not trust its disk, however often it restarts."""
 
 import asyncio
 import shutil
@@ -9,9 +9,10 @@ import pytest
 
 from airfare.daemon.shell import Shell, Tally
 from airfare.daemon.store import NEW_RELAY_FILE, Store
+from airfare.model.stream import Result, Show, Stop
 from airfare.protocol.ports import Link, Survey
 from airfare.radio.base import Enforcer
-from tests.daemon.gateways import Tails, simulate
+from tests.daemon.gateways import Tails, gateway, simulate
 
 
 async def becomes_ready(folder):
@@ -34,3 +35,21 @@ def test_the_mark_of_a_new_relay_counts_only_in_the_folder_in_which_it_was_made(
         time.sleep(0.02)  # Birth times have the grain of the kernel's tick.
         folder = shutil.copytree(folder, tmp_path / "roof")
     assert [simulate(becomes_ready(folder)) for _ in range(2)] == [not is_restored] * 2
+
+
+def test_a_lone_gateways_backup_undoes_no_stop_and_denies_no_stream_at_any_restart(tmp_path):
+    async def story():
+        async with gateway(tmp_path / "live") as town:
+            assert await town.start("old", 1000) is Result.OK
+        time.sleep(0.02)
+        backup = shutil.copytree(tmp_path / "live", tmp_path / "backup")
+        async with gateway(tmp_path / "live") as town:
+            assert await town.start("new", 1000) is (await town.shell.ask(Stop("old"))).result is Result.OK
+        for _ in range(3):
+            async with gateway(backup) as town:
+                await asyncio.sleep(10)
+                assert [(await town.shell.ask(Show(name))).result for name in ("old", "new")] == [
+                    Result.UNAVAILABLE
+                ] * 2
+
+    simulate(story())
