@@ -29,6 +29,17 @@ No single rule was enough. Each answers a failure that was seen without it.
 
 With rules 1 to 7, the lowest of 24 runs with fresh seeds and 30 to 250 streams rose from 26.9% to 99.9%.
 
+## What the first 600 crowds of chaos found
+
+Six missed the optimum. One was the generator's fault, since the audit judged a steady state before a revision by the later weights.
+
+| seed | share | cause | rule |
+| --- | --- | --- | --- |
+| 70000001386 | 91.5% | Rule 6 counted a heavy layer that fitted nowhere, so prices rose towards its worth. | Prices leave out the layers that are bargained for. |
+| 70000001405 | 58.6% | A large zone plans for a shortlist. When that had 32 streams, they were taken for all, and bargained for. | Who stands out is judged among all of a zone's streams. |
+| 70000001221 | 94.6% | After a bargain, two zones each swapped a layer in for a gain of 1%, and each counted all of its utility. | Only a bargain swaps in a layer that is bargained for. |
+| 70000001550 | 80% | Two zones with room each charged the other's price, which was over the layer's worth. | Other zones' prices count for at most 90% of a layer that they allow. |
+
 ## What it costs
 
 Zones hear of each other's prices in steps, so like streams can seem to pay different prices for a while, and are then swapped for no gain. In the first 12 s of still air, utility among 80 like streams on three zones has dipped to 0 for a moment. That is before the optimum is due.

@@ -14,6 +14,7 @@ from random import Random
 import networkx as nx
 
 from airfare.model.ladder import Ladder
+from airfare_lab.audit.steady_states import STEADY_STATE_S as OPTIMUM_DUE_S
 from airfare_lab.chaos import trunks
 from airfare_lab.chaos.timetable import STEADY_STATE_S
 from airfare_lab.chaos.workload import USUAL
@@ -52,7 +53,7 @@ def draw_crowd(seed: int) -> tuple[Scenario, Habits]:
     )
     # The audit knows only a stream's last weight, so no steady state may come before a revision.
     capped = {event.stream for event in events if isinstance(event, Cap)}
-    revised = sorted(capped) if changed_at < STEADY_STATE_S and rng.random() < 0.6 else []
+    revised = sorted(capped) if changed_at + 1 < OPTIMUM_DUE_S and rng.random() < 0.6 else []
     return scenario, Habits(first_weights={name: rng.choice([0.1, 2, 30]) for name in revised})
 
 

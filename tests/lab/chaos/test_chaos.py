@@ -8,7 +8,7 @@ from functools import partial
 import pytest
 
 from airfare_lab import record, scenario
-from airfare_lab.chaos import crowds, replay, run, stage, trunks
+from airfare_lab.chaos import crowds, far_rivals, replay, run, stage, trunks
 from airfare_lab.chaos.batch import run_many
 from airfare_lab.chaos.timetable import Timetable
 from airfare_lab.chaos.trial import FIRST_FRESH_SEED, Climate, Trial, draw_trial, save_trial
@@ -73,9 +73,21 @@ def test_a_busy_trunk_keeps_its_promises(seed):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("number", [2, 9, 11, 21])
-def test_a_small_crowd_keeps_its_promises(number):
+@pytest.mark.parametrize("number", [2, 9, 1221, 1386, 1405])
+def test_a_crowd_keeps_its_promises(number):
+    """The last three once missed the optimum. See journal/the-optimum-among-crowds.md."""
     check_batch([crowds.SEEDS[number]], late_share=0)
+
+
+@pytest.mark.slow
+def test_far_rivals_keep_their_promises_in_a_fade():
+    check_batch([far_rivals.SEEDS[2]], late_share=0)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+def test_far_rivals_that_meet_end_their_overload_in_time():
+    check_batch([far_rivals.SEEDS[4]], late_share=0)
 
 
 def test_a_run_goes_on_until_a_relay_that_nobody_remembers_has_answered():
