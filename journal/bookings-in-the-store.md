@@ -15,9 +15,9 @@ A write that fails may be on one disk, and an undo can fail too. So the change i
 
 No reading of the clock can prove that a booking has ended. Deleting one that the relay saw end was tried on paper, and fails when the clock is a few hours ahead. So up to 128 are kept. That first brought a new fault: a clock that was set back would have evicted streams for meetings that were over. So the store also records that a booking has given up its room, and it gets that back only while no stream has it. The bookings of a restored or damaged store are treated likewise, since they may have been cancelled.
 
-In a separate file, bookings outlived damage to the store. So a damaged store's bookings that still pass their checksums are kept.
+In a separate file, bookings outlived damage to the store. So a damaged store's bookings that still pass their checksums are kept, and the listing says so if any may be missing. Scanning the raw file for rows was rejected, since free pages hold cancelled bookings.
 
-`bookings.json` is read once. Its bookings and a mark are saved in one transaction, and the file is then renamed. Without the mark, an old file on a restored disk would bring cancelled bookings back.
+`bookings.json` is read once. Its bookings and its count of changes are saved in one transaction, and the file is then renamed. Without that count, an old file on a restored disk would bring cancelled bookings back.
 
 ## Judging
 

@@ -178,3 +178,10 @@ def test_a_restored_pair_stays_one_store_if_only_one_disk_takes_its_new_id(disks
     _, disk_id, _ = disks.run({"new": b"3"})
     disks.mend()
     assert disks.run()[1] == disk_id != disks.disk_id
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells an image from the disk of which it was made")
+def test_an_old_image_of_one_disk_is_not_trusted_while_the_other_is_away(disks, monkeypatch):
+    start_with(disks, ("old", "failing"))
+    monkeypatch.setattr("airfare.daemon.stamp.Stamp.recognise", lambda *_: True)
+    assert disks.run()[1] != disks.disk_id

@@ -73,6 +73,27 @@ def test_another_homes_stream_counts_at_a_relay_on_its_path_as_soon_as_that_know
     assert seen == {("c",)}
 
 
+def test_a_stream_with_no_path_and_no_stated_link_may_come_back_on_any(tmp_path):
+    async def story():
+        async with gateway(tmp_path / "data") as town:
+            assert await town.start("film", 12_000) is Result.OK
+        async with gateway(tmp_path / "data", households=Households(valley().listed[1:], valley().tree)) as town:
+            town.radio.is_cut_off = True
+            await until(lambda: town.shell.relay.knows_all_streams)
+            assert (await town.book(), await town.book(wanted=meeting(viewers=2))) == (503, 200)
+
+    simulate(story())
+
+
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+def test_only_a_relay_that_has_lost_its_disk_keeps_bookings_waiting_for_a_dead_neighbour(disk):
+    restart = Restart(11, "a") if disk == "kept" else Restart(11, "a", disk)
+    simulation = Simulation(mesh(["ab", "ac", "ad"], start(0, "ab"), Crash(10, "a"), Crash(10, "d"), restart))
+    simulation.run_until(29)
+    relay = simulation.relay("a")
+    assert (relay.knows_all_streams, relay.lists_all) == (disk == "kept", False)
+
+
 def test_a_repeat_is_judged_against_the_present_tree_but_not_against_streams_that_came_later(tmp_path):
     async def story():
         async with gateway(tmp_path / "data") as town:

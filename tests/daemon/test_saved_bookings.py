@@ -19,7 +19,7 @@ from airfare.daemon.store import FILES, Store
 from airfare.model.bookings import Attendance
 from airfare.model.gate import GateAnswer, GateReport
 from airfare.model.stream import Result, State, Stop
-from tests.daemon.gateways import DAY_S, gateway, meeting, simulate, until
+from tests.daemon.gateways import DAY_S, Gateway, gateway, meeting, simulate, until, valley
 
 OLD_FILE = (Path(__file__).parents[1] / "releases/bookings-4.0.0.json").read_bytes()
 OLD_BOOKINGS = json.loads(OLD_FILE)["bookings"]
@@ -76,11 +76,49 @@ def test_a_booking_outlasts_the_loss_of_each_disk_in_turn(folders, harm, order):
         assert run(folders, listing) == booked != {}
 
 
-def test_a_booking_outlasts_damage_to_another_row_of_its_only_store(folders):
+@pytest.mark.parametrize("place", [b"stamp-", b"SQLi", b"CREATE"])
+def test_a_booking_outlasts_damage_elsewhere_in_its_only_store_even_if_the_next_start_ends_at_once(folders, place):
+    async def begin():
+        Gateway(folders[:1], valley()).store.close()
+
     assert run(folders[:1], lambda town: town.book()) == 200
-    flip(folders[0] / FILES[0], b"stamp-")
-    assert list(run(folders[:1], lambda town: asyncio.sleep(5, town.bookings.listed()))) == ["council"]
+    flip(folders[0] / FILES[0], place)
+    simulate(begin())
     assert (folders[0] / "damaged-airfare.db").exists() and list(run(folders[:1], listing)) == ["council"]
+
+
+def test_a_booking_that_is_lost_with_its_only_store_is_reported_until_the_operator_has_seen_that(folders):
+    for name, days in ("council", 7), ("choir", 8):
+        assert run(folders[:1], partial(Gateway.book, name=name, wanted=meeting(in_days=days, title=name))) == 200
+    flip(folders[0] / FILES[0], b'"title":"choir')
+    for _ in range(2):
+        with pytest.raises(BadRequest, match=r"may be lost\. Those that are kept: council\."):
+            run(folders[:1], listing)
+    (folders[0] / "damaged-airfare.db").unlink()
+    assert list(run(folders[:1], listing)) == ["council"]
+
+
+def test_a_restored_disk_lists_no_booking_while_the_other_is_away(folders, monkeypatch, tmp_path):
+    assert run(folders, lambda town: town.book()) == 200
+    time.sleep(0.02)
+    restored = shutil.copytree(folders[0], tmp_path / "restored")
+    monkeypatch.setattr(mirror, "shared_disk", lambda *_: "it is not mounted")
+    with pytest.raises(BadRequest, match="restored"):
+        run([restored, tmp_path / "unmounted"], listing)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_disk_that_is_replaced_under_an_idle_relay_is_repaired_at_once(folders, order):
+    async def story(town):
+        assert await town.book() == 200
+        await asyncio.sleep(40)
+        shutil.rmtree(replaced)
+        await asyncio.sleep(3)
+        shutil.copytree(replaced, replaced.with_name("at that time"))
+
+    replaced = folders[::order][0]
+    run(folders, story)
+    assert list(run([replaced.with_name("at that time")], listing)) == ["council"]
 
 
 @pytest.mark.parametrize("bad", [0, 1])
@@ -181,7 +219,7 @@ def test_the_bookings_of_a_restored_store_take_no_room_before_the_streams_are_kn
 
 
 def put_old_files(folders, *contents):
-    run(folders, listing)
+    run(folders, lambda town: until(lambda: town.shell.relay.ready))
     for folder, content in zip(folders, contents, strict=True):
         if content:
             (folder / FILE).write_bytes(content)
@@ -201,6 +239,17 @@ def test_the_file_of_release_4_0_moves_into_the_store_once(folders, other, order
     assert run(folders, lambda town: town.cancel()) == 200
     put_old_files(folders, OLD_FILE, OLD_FILE)
     assert sorted(run(folders, listing)) == ["alarm", "choir night"]
+
+
+def test_changes_that_were_made_after_a_return_to_release_4_0_are_taken_in_or_named(folders):
+    put_old_files(folders, OLD_FILE, None)
+    assert run(folders, lambda town: town.book("new")) == 200
+    later = {"fair": OLD_BOOKINGS["council"], "alarm": OLD_BOOKINGS["alarm"]}
+    put_old_files(folders, json.dumps({"changes": 1, "bookings": later}).encode(), None)
+    with pytest.raises(BadRequest, match="has fair"):
+        run(folders, listing)
+    (folders[0] / FILE).write_text(json.dumps({"changes": 8, "bookings": later}))
+    assert sorted(run(folders, listing)) == ["alarm", "fair", "new"]
 
 
 def test_the_old_file_stays_until_both_disks_have_its_bookings(folders, failing):

@@ -15,6 +15,7 @@ import pytest
 
 from airfare.daemon import database
 from airfare.daemon.database import FORMAT
+from airfare.daemon.salvage import salvage
 from airfare.daemon.store import FILES, STAMP, Store, StoreError
 
 SAVED = {f"key {i}": bytes([i]) * 200 for i in range(40)}
@@ -366,3 +367,17 @@ def test_a_crash_raises_no_false_alarm(tmp_path):
     before = disk_id(tmp_path)
     subprocess.run([sys.executable, "-c", code], cwd=tmp_path, check=True)
     assert disk_id(tmp_path) == before
+
+
+def test_a_salvage_after_a_flipped_bit_is_whole_or_says_that_it_may_not_be(tmp_path):
+    wanted = {f"bookings/{i}": bytes([i]) * 900 * i for i in range(8)}
+    write(tmp_path, SAVED | wanted | {"bookings/gone": b"1"}, {"bookings/gone": None})
+    whole, rng, complete = (tmp_path / FILES[0]).read_bytes(), Random(1), 0
+    for trial in range(600):
+        damaged, page = bytearray(whole), 4096 * rng.randrange(len(whole) // 4096)
+        damaged[page + rng.randrange(4096 if trial % 2 else 120)] ^= 1 << rng.randrange(8)
+        (tmp_path / FILES[0]).write_bytes(damaged)
+        rows, is_whole = salvage(tmp_path / FILES[0], "bookings/")
+        assert rows == wanted if is_whole or not page else rows.items() <= wanted.items()
+        complete += is_whole
+    assert complete > 200

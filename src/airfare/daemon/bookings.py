@@ -11,12 +11,14 @@ from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
 
 from airfare.daemon.keeping import RoomKeeper
-from airfare.daemon.old_bookings import read_old_bookings, retire_old_bookings
+from airfare.daemon.old_bookings import Moved, read_old_bookings, retire_old_bookings
 from airfare.daemon.parameters import BadRequest
+from airfare.daemon.records import INCOMPLETE
 from airfare.daemon.seats import Holder, Seats
 from airfare.daemon.setbacks import address_of
 from airfare.daemon.settings import Settings
 from airfare.daemon.shell import Shell
+from airfare.daemon.store import set_aside_in
 from airfare.gate.settings import OTHERS
 from airfare.model.bookings import MAX_BOOKINGS, Attendance, Booking, Meeting, Seat
 from airfare.protocol.constants import DISK_RETRY_S, REQUEST_S
@@ -26,7 +28,7 @@ from airfare.tasks import running_tasks
 
 log = logging.getLogger(__name__)
 
-BOOKED, SEATED, MOVED = "booked/", "seated/", "moved"  # in the store. The last says that `bookings.json` has been read
+BOOKED, SEATED, MOVED = "booked/", "seated/", "moved file"  # keys in the store
 MAX_SAVED = 2 * MAX_BOOKINGS  # One that seems to have ended stays until there are more, as the clock may be wrong.
 TIDY_S = 1.0
 GATE_RESTART_S = 10.0  # for which seats are renewed while no gate shapes, since a stream might be refused
@@ -41,9 +43,11 @@ class Bookings:
         self._settings, self._radio, self._shell, self._records = settings, radio, shell, shell.records
         self._saved = self._records.take(BOOKED, Booking)
         self._unsaved: dict[str, Booking | None] = {}  # the change that is being written
-        self._has_moved_old = bool(self._records.take(MOVED, bool))
-        self._damage = "" if self._has_moved_old else self._move_old_bookings()
         self._changing, self._seats = asyncio.Lock(), Seats(self._record_seat)
+        self._has_old_file = False
+        self._damage = self._move_old_bookings() or self._check_for_losses()
+        if self._damage and settings.config.gate:
+            log.error("bookings can be neither listed nor changed, because %s", self._damage)
         self._shaped_at = time.monotonic()
         for holder in self._records.take(SEATED, Holder).values():
             self._seats.keep(time.monotonic(), holder)
@@ -52,13 +56,13 @@ class Bookings:
     def listed(self) -> dict[str, Booking]:
         if self._damage:
             raise BadRequest(self._damage, "bookings")
+        if self._shell.store_is_in_doubt:
+            raise BadRequest("one disk is a restored copy, and the other cannot be read", "bookings", 503)
         return self._coming()
 
     def meeting_now(self) -> dict[str, Meeting]:
-        now = time.time()
-        return {
-            name: each.meeting for name, each in self._saved.items() if each.meeting.since <= now < each.meeting.until
-        }
+        now, saved = time.time(), {} if self._shell.store_is_in_doubt else self._saved
+        return {name: each.meeting for name, each in saved.items() if each.meeting.since <= now < each.meeting.until}
 
     def seated_by_senders(self) -> tuple[Meeting, ...]:
         return tuple(each for each in self.meeting_now().values() if not each.sources)
@@ -157,20 +161,23 @@ class Bookings:
             return False
         if change is self._unsaved:
             self._unsaved = {}
-            for name, booking in change.items():
-                old = self._saved.pop(name, None)
-                if booking:
-                    self._saved[name] = booking
-                else:
-                    self._rooms.forget(name)
-                if not (old and booking and old.meeting == booking.meeting):
-                    self._seats.forget_booking(name)
+            self._apply(change)
+            for name in change.keys() - self._saved.keys():
+                self._rooms.forget(name)
         return True
+
+    def _apply(self, change: Mapping[str, Booking | None]) -> None:
+        for name, booking in change.items():
+            old = self._saved.pop(name, None)
+            if booking:
+                self._saved[name] = booking
+            if not (old and booking and old.meeting == booking.meeting):
+                self._seats.forget_booking(name)
 
     async def _keep_saving(self) -> None:
         while not await self._finish_change():
             await asyncio.sleep(DISK_RETRY_S)
-        if self._has_moved_old:
+        if self._has_old_file:
             await asyncio.to_thread(retire_old_bookings, self._settings.config.data_dirs)
         while True:
             await asyncio.sleep(DISK_RETRY_S)
@@ -190,17 +197,31 @@ class Bookings:
 
     def _move_old_bookings(self) -> str:
         """Returns why they cannot be read, if they cannot."""
+        moved = self._records.take(MOVED, Moved).get("", Moved())
         try:
-            found = read_old_bookings(self._settings.config.data_dirs)
+            file = read_old_bookings(self._settings.config.data_dirs)
+            news = moved.news_in(file) if file else {}
         except ValueError as error:
-            log.error("no booking holds, because %s", error)
             return str(error)
-        if found is not None:
-            self._saved = found | self._saved
-            for name, booking in self._saved.items():
-                self._records.put(BOOKED + name, booking)
-            self._records.put(MOVED, True)
-            self._has_moved_old = True
+        self._has_old_file = file is not None
+        for name, booking in news.items():
+            self._records.put(BOOKED + name, booking)
+        self._apply(news)
+        if file and file.changes > moved.changes:
+            self._records.put(MOVED, Moved(file.changes, frozenset(file.bookings)))
+        return ""
+
+    def _check_for_losses(self) -> str:
+        """Returns a message if a damaged store may have had more bookings, until the operator has removed that."""
+        if not self._records.take(INCOMPLETE, bool):
+            return ""
+        if files := [path for folder in self._settings.config.data_dirs for path in set_aside_in(folder)]:
+            kept = ", ".join(sorted(self._coming())) or "none"
+            advice = f"Move {' and '.join(map(str, files))} away, restart the relay, and book the others again"
+            return f"the store was damaged, and some bookings may be lost. Those that are kept: {kept}. {advice}"
+        if self._shell.disk_trouble:  # The damaged files have yet to be set aside.
+            return "the store is damaged, and some bookings may be lost"
+        self._records.put(INCOMPLETE, None)
         return ""
 
     def _household_at(self, to: str) -> str | None:

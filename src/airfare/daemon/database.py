@@ -3,7 +3,6 @@
 import sqlite3
 import zlib
 from collections.abc import Mapping
-from contextlib import suppress
 from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
@@ -12,6 +11,7 @@ FORMAT = 3  # covers the table and its values. It is stored twice, to tell a new
 CHECKPOINT_PAGES = 256  # keeps the write-ahead log to about 1 MB
 CACHE_PAGES = 32  # the table is read only at a start, and the relay keeps all of it in memory anyway
 ROWS_AT_ONCE = 32  # Each length of statement is compiled once, and kept.
+TABLE = "CREATE TABLE IF NOT EXISTS saved (key TEXT PRIMARY KEY, value BLOB, checksum INTEGER)"
 DAMAGE = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
 
 
@@ -26,6 +26,12 @@ def connect(path: Path, options: str = "") -> sqlite3.Connection:
     return db
 
 
+def connect_to_read(path: Path) -> sqlite3.Connection:
+    """It neither locks nor writes."""
+    has_a_log = path.with_name(f"{path.name}-wal").exists()
+    return connect(path, "mode=ro&vfs=unix-none" if has_a_log else "immutable=1")
+
+
 def read(db: sqlite3.Connection) -> Content:
     """Raises ValueError if the database is damaged. Of a later format, it returns only the number."""
     number, again = divmod(db.execute("PRAGMA user_version").fetchone()[0], 1 << 16)
@@ -38,22 +44,10 @@ def read(db: sqlite3.Connection) -> Content:
         raise ValueError(verdict)
     rows = {}
     for key, value, checksum in db.execute("SELECT key, value, checksum FROM saved"):
-        if not _is_sound(key, value, checksum):
+        if not is_sound(key, value, checksum):
             raise ValueError(f"{key!r} fails its checksum")
         rows[key] = value
     return Content(number, rows)
-
-
-def salvage(db: sqlite3.Connection, prefix: str) -> dict[str, bytes]:
-    """Reads through the index and then without it, since the damage may be in either."""
-    rows, db.text_factory = {}, lambda text: text.decode(errors="replace")
-    for table in "saved", "saved NOT INDEXED":
-        with suppress(sqlite3.Error):
-            query = f"SELECT key, value, checksum FROM {table} WHERE key >= ? AND key < ?"
-            for key, value, checksum in db.execute(query, (prefix, prefix + "\U0010ffff")):
-                if _is_sound(key, value, checksum):
-                    rows[key] = value
-    return rows
 
 
 def prepare(db: sqlite3.Connection) -> None:
@@ -64,7 +58,7 @@ def prepare(db: sqlite3.Connection) -> None:
         PRAGMA wal_autocheckpoint = {CHECKPOINT_PAGES};
         PRAGMA cache_size = {CACHE_PAGES};
         BEGIN;
-        CREATE TABLE IF NOT EXISTS saved (key TEXT PRIMARY KEY, value BLOB, checksum INTEGER);
+        {TABLE};
         PRAGMA user_version = {FORMAT << 16 | FORMAT};
     """)
 
@@ -86,7 +80,7 @@ def code_of(error: sqlite3.Error) -> int:
     return getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF
 
 
-def _is_sound(key: object, value: object, checksum: object) -> bool:
+def is_sound(key: object, value: object, checksum: object) -> bool:
     return isinstance(key, str) and isinstance(value, bytes) and checksum == _checksum(key, value)
 
 

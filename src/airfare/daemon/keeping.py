@@ -58,12 +58,15 @@ class RoomKeeper:
             return new, kept, most_booked_kbps(kept.values(), time.time()), free_kbps(meeting, others, households.tree)
 
         new, kept, rooms_kbps, unbooked_kbps = await asyncio.to_thread(prepare)
-        taken_kbps = await self._streams_kbps(households)
+        taken_kbps, astray_kbps = await self._streams_kbps(households)
+        most_kbps = {air: taken_kbps.get(air, 0) + astray_kbps for air in new.rooms_kbps}
         for air, kbps in held_kbps.items():
             if new.rooms_kbps.get(air, 0) <= kbps:  # Streams may rightly have filled all but the room that it has.
-                taken_kbps.pop(air, None)
+                taken_kbps[air] = most_kbps[air] = 0
         if words := objection(new, unbooked_kbps, taken_kbps):
             raise BadRequest(f"it does not fit, because {words}", "viewers")
+        if objection(new, unbooked_kbps, most_kbps):
+            raise BadRequest("streams that have no path at present may need its room. Ask again later", "bookings", 503)
         self._keep(kept, rooms_kbps)
         self.forget(name)
         return new
@@ -89,9 +92,10 @@ class RoomKeeper:
         for name in sorted(names, key=lambda each: -coming[each].meeting.since):
             kept = self._holding(coming) | {name: coming[name]}
             rooms_kbps = await asyncio.to_thread(most_booked_kbps, kept.values(), time.time())
-            taken_kbps = await self._streams_kbps(households)
-            airs = coming[name].rooms_kbps.keys() & taken_kbps.keys()
-            if all(taken_kbps[air] <= MAX_LOAD * (rates[air] - rooms_kbps.get(air, 0)) for air in airs):
+            taken_kbps, astray_kbps = await self._streams_kbps(households)
+            airs = coming[name].rooms_kbps.keys() & rates.keys()
+            left_kbps = {air: MAX_LOAD * max(rates[air] - rooms_kbps.get(air, 0), 0) for air in airs}
+            if all(taken_kbps.get(air, 0) + astray_kbps <= kbps for air, kbps in left_kbps.items()):
                 self._keep(kept, rooms_kbps)
                 self.forget(name)
             else:
@@ -110,8 +114,11 @@ class RoomKeeper:
         self._kept = bookings
         self._radio.keep_room(rooms_kbps)
 
-    async def _streams_kbps(self, households: Households) -> dict[str, float]:
-        """What the admitted streams take of each link and channel, at the very moment at which this returns."""
+    async def _streams_kbps(self, households: Households) -> tuple[dict[str, float], float]:
+        """What the admitted streams take of each link and channel, at the very moment at which this returns.
+
+        It also gives the sum of those that have neither a way on nor a stated link, and so may come back on any.
+        """
 
         @cache
         def last_link_to(to: str) -> str | None:
@@ -126,8 +133,10 @@ class RoomKeeper:
             if relay.knows_all_streams:
                 break
             await asyncio.sleep(READY_POLL_S)
-        bases_kbps = defaultdict[str, float](float)
+        bases_kbps, astray_kbps = defaultdict[str, float](float), 0.0
         for base in relay.admitted_bases():
             if link := by_tail.get(base.next_hop or "") or last_link_to(base.to):
                 bases_kbps[link] += base.kbps
-        return streams_kbps(tree, bases_kbps)
+            elif base.next_hop is None:
+                astray_kbps += base.kbps
+        return streams_kbps(tree, bases_kbps), astray_kbps

@@ -13,6 +13,7 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from airfare.daemon.devices import shared_disk
+from airfare.daemon.salvage import Salvage
 from airfare.daemon.store import WRITES, DiskError, Rows, Store, StoreError
 
 FORMER = "store/former"  # the id and the count that a restored store had, by which it knows a copy that still has them
@@ -45,6 +46,11 @@ class Mirror:
     def is_restored(self) -> bool:
         return any(each.is_restored for each in self._copies)
 
+    @property
+    def is_in_doubt(self) -> bool:
+        """Whether it runs from a restored copy, while the absent one may have later rows."""
+        return self._absent is not None and self.is_restored and not self._copies[1 - self._absent].writable
+
     def read(self) -> Rows:
         """Returns the later copy. If neither has anything, it raises what either would raise alone."""
         found = [_rows_or_error(each) for each in self._copies]
@@ -65,12 +71,16 @@ class Mirror:
             self._note_absent(other, trouble)
         return {key: value for key, value in self._rows.items() if key not in (WRITES, FORMER)}
 
-    def open(self) -> None:
-        self._open_both(self._later, self._rows)
+    def open(self, salvaged: Rows | None = None) -> None:
+        self._open_both(self._later, self._rows | (salvaged or {}))
         self._rows = {}
 
-    def salvage(self, prefix: str) -> Rows:
-        return self._copies[1].salvage(prefix) | self._copies[0].salvage(prefix)
+    def salvage(self, prefix: str) -> Salvage:
+        first, second = (each.salvage(prefix) for each in self._copies)
+        return next((each for each in (first, second) if each.is_whole), Salvage(second.rows | first.rows, False))
+
+    async def is_in_place(self) -> bool:
+        return all([await each.is_in_place() for each in self._copies])
 
     def set_aside(self) -> None:
         for index, store in enumerate(self._copies):

@@ -45,6 +45,7 @@ def _convert(value: object, parameter: str) -> Any:
 
 class BadRequest(Exception):
     def __init__(self, error: str, field: str, status: int = 400) -> None:
+        super().__init__(error)
         self.problem, self.status = Problem(error, field), status
 
     @classmethod

@@ -9,6 +9,7 @@ import msgspec
 from airfare.daemon.store import Rows
 
 PREFIX = "bookings/"
+INCOMPLETE = "incomplete"  # the key which says that some rows may have been lost with a damaged store
 
 Value = TypeVar("Value")
 Writer: TypeAlias = Callable[[Mapping[str, bytes | None]], Awaitable[bool]]
@@ -17,10 +18,10 @@ Writer: TypeAlias = Callable[[Mapping[str, bytes | None]], Awaitable[bool]]
 class Records:
     """A write that fails may have reached a disk all the same. So its changes stay, and go with the next write."""
 
-    def __init__(self, found: Rows, write: Writer, *, may_be_old: bool, are_saved: bool = True) -> None:
+    def __init__(self, found: Rows, write: Writer, *, may_be_old: bool) -> None:
         self.may_be_old = may_be_old  # whether the store was restored or damaged
         self._found, self._write = found, write
-        self._unsaved: dict[str, bytes | None] = {} if are_saved else dict(found)
+        self._unsaved: dict[str, bytes | None] = {}
         self._turn = asyncio.Lock()
 
     def take(self, folder: str, shape: type[Value]) -> dict[str, Value]:
