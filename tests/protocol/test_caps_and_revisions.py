@@ -7,7 +7,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from airfare.model.stream import NEW_NUMBER, Cap, Grant, Result, Revise, State, Why
+from airfare.model.stream import NEW_NUMBER, Cap, Grant, Refresh, Result, Revise, State, Why
 from airfare.protocol.ledger.book import Book
 from airfare_lab.scenario import Control, Crash, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
@@ -107,6 +107,22 @@ def test_a_change_of_route_does_not_let_a_higher_base_layer_in_that_fits_on_neit
     wait(simulation, 25)
     assert ([reply.result for reply in replies], listed(simulation).stream.ladder) == ([Result.REFUSED], LIGHT)
     assert {grant.state for grant in other} <= {State.ACTIVE}
+
+
+def test_a_cap_that_only_a_receipt_has_kept_overrules_a_higher_base_layer():
+    simulation = running()
+    backups = simulation.back_up("abw")
+    receipt = ask(simulation, "a", Cap("s", 700)).grant.receipt
+    simulation.hosts["a"].senders.pop("s").lose()
+    simulation.add(*(event for name in "abw" for event in (Crash(20, name), Restart(21, name))))
+    simulation.run_until(20.5)
+    simulation.restore(backups)
+    simulation.run_until(35)
+    assert ask(simulation, "a", Revise("s", HEAVY, 1.0)).result is Result.OK
+    assert ask(simulation, "a", Refresh("s", receipt=receipt)).grant.kbps <= 700
+    wait(simulation, 10)
+    found = listed(simulation)
+    assert (found.cap, found.stream.ladder, found.grant.kbps) == (700, LIGHT, 500)
 
 
 class Storm:

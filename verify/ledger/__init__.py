@@ -15,7 +15,7 @@ from verify.ledger.laggings import Lagging
 from verify.ledger.outvotings import Outvoting, Overriding
 from verify.ledger.outwaitings import Forgetting, Outwaiting, Reusing
 from verify.ledger.overtakings import Overtaking
-from verify.ledger.revisings import Conflicting, Revising
+from verify.ledger.revisings import Conflicting, Outliving, Revising
 from verify.ledger.small_cases import SmallCase
 from verify.ledger.stories import Story
 from verify.ledger.strandings import Stranding
@@ -49,7 +49,7 @@ def cases(quick: bool) -> Iterator[Model[Any]]:
             Stories(range(50), kind) for kind in (Overtaking, Outvoting, Overriding, Outwaiting, Forking, Reusing)
         )
         yield from (Stories(range(20), Hub), Stories(range(20), Forgetting), Stories(range(50, 100), Stranding))
-        yield from (Stories(range(150), kind) for kind in (Revising, Conflicting, Lagging))
+        yield from (Stories(range(150), kind) for kind in (Revising, Conflicting, Lagging, Outliving))
         return
     yield SmallCase(2, bad=1, requests="cap stop")
     yield SmallCase(2, bad=1, requests="cap cap")
@@ -62,7 +62,7 @@ def cases(quick: bool) -> Iterator[Model[Any]]:
     yield SmallCase(1, bad=2, requests="cap stop")
     yield SmallCase(1, bad=1, requests="start again stop", has_a_stream=False)
     yield from (Stories(range(2000), kind) for kind in (Stranding, Overtaking, Outvoting, Overriding, Outwaiting, Hub))
-    yield from (Stories(range(2000), kind) for kind in (Forgetting, Forking, Conflicting, Reusing))
+    yield from (Stories(range(2000), kind) for kind in (Forgetting, Forking, Conflicting, Reusing, Outliving))
     yield from (Stories(range(first, first + 2000), Revising) for first in range(0, 8000, 2000))
     yield from (Stories(range(first, first + 2000), Lagging) for first in range(0, 4000, 2000))
     yield from (Stories(range(first, first + 2000)) for first in range(0, 40_000, 2000))

@@ -238,7 +238,7 @@ class Judge(Machines):
         self.expect(version > (request.version or NEW_NUMBER), True, "a follower gets no higher version")
         if shown := request.receipt and request.receipt.row:
             self.expect(row.end >= shown.end, True, "a receipt's end is ignored")
-            self.expect(row.cap >= shown.cap or self.yields(shown, row), True, "a receipt's cap is ignored")
+            self.expect(row.cap >= shown.cap, True, "a receipt's cap is ignored")
         self.expect(not request.stops_any or bool(row.end), True, "a stop has no effect")
         dead = told.dead_caps | ({told.cap} - {cap} if exact else set())
         if request.kind == "cap" and not ended:

@@ -5,7 +5,7 @@ import math
 from airfare.model.stream import Revise, Version
 from airfare.protocol.ledger.book import Answer, Verdict
 from airfare.protocol.ledger.facts import Id, Revision, Row
-from verify.ledger.judge import Reply, Request, Told
+from verify.ledger.judge import Judge, Reply, Request, Told
 from verify.ledger.stories import Story
 from verify.ledger.world import World
 
@@ -82,6 +82,31 @@ class RevisedWorld(World):
 
 class Revising(Story):
     world_type = RevisedWorld
+
+
+class Outliving(Revising):
+    """Only a receipt has a confirmed cap, and a base layer above it has been confirmed since."""
+
+    def play(self) -> None:
+        world, rng = self.world, self.rng
+        world.begin_new()
+        world.ask("h", world.request("start", "news"))
+        world.work("h")
+        backups = dict(world.disks)
+        cap = Judge.request(world, "cap", "news")
+        receipt = world.ask("h", cap)[1].receipt
+        assert receipt
+        for node in "h", *world.nodes:
+            world.spoil(node, backups[node])
+        world.boot("h", rng.randrange(4))
+        world.work("h")
+        world.ask("h", Request("revise", "news", 3 * cap.value + 2))
+        for _ in range(rng.randint(1, 3)):
+            rng.choice([self.crash, self.links, self.work])("h")
+            world.ask("h", Request("follow", "news", receipt=receipt))
+        world.check_nothing_is_lost([receipt])
+        row = world.homes["h"].owner("news")
+        world.expect(row is not None and row.in_force.cap[1] == cap.value, True, "a confirmed cap gives way")
 
 
 class Conflicting(Revising):
