@@ -9,3 +9,5 @@
 **Fix.** The new stream asks only for what it adds, and is revised once the old one has stopped. A refusal gives 503.
 
 **Test.** `test_a_capped_household_plays_a_heavier_title_if_it_fits_and_has_its_cap_again_afterwards`.
+
+**What the fix broke.** A tester of caps found that the lighter title then got no byte for 14 s. The new stream's first grant, of 1 kbps, became the pacer's rate, and a manifest was charged at it. I had seen that gap in my own run, and blamed the old title's screen. A grant that carries no screen now paces nothing (`test_a_grant_that_carries_no_screen_for_a_moment_holds_up_no_later_bytes`).
