@@ -13,6 +13,8 @@
 
 **Fix.** A steward raises each new group until one of its links has its saved price, and starts again as more links become known. Those prices then stand for 4 s. A saved price is void once its streams have been back for 10 s. Prices are saved when any link's has moved by 30%.
 
+**A wrong first form.** At first any link held its groups down to its saved price, even one with no admitted stream. That moved the timing of one saved scenario, `starts-on-a-ring-of-zones-with-slow-hops-are-answered-in-time`, so that a start waited for 22 s where it had waited for 16 s. It failed with 1 seed of 20, its own, and with none before. Now only links with seats hold a group down, and the scenario passes again. The long wait itself is the known one of a backlog across zones, and is not mended.
+
 **Cost.** Prices may be written more often, but still at most once in 5 s.
 
 **Tests.** `test_a_restarted_relay_resumes_a_cheap_link_and_a_dear_one_each_at_its_own_price` in `tests/protocol/test_prices.py`, and `test_a_group_that_forms_long_after_a_saved_price_was_resumed_does_not_take_that_price` in `tests/protocol/allocation/test_allocator.py`.
