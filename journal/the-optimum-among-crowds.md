@@ -40,6 +40,8 @@ Six missed the optimum. One was the generator's fault, since the audit judged a 
 | 70000001221 | 94.6% | After a bargain, two zones each swapped a layer in for a gain of 1%, and each counted all of its utility. | Only a bargain swaps in a layer that is bargained for. |
 | 70000001550 | 80% | Two zones with room each charged the other's price, which was over the layer's worth. | Other zones' prices count for at most 90% of a layer that they allow. |
 
+That last rule did not mend its seed. The run also needs an exchange across three zones that gains nothing in any one of them, which only a pool can find, and its zones had over the 100 streams that a pool took. Two of 37 nearly full rows with 160 or 250 streams stayed at 93.8% and 94.6% for the same reason. A zone with few groups now states up to 400 streams, and those three runs reach at least 99.4%. Larger zones with room for only a few layers still rest on prices.
+
 ## What it costs
 
 Zones hear of each other's prices in steps, so like streams can seem to pay different prices for a while, and are then swapped for no gain. In the first 12 s of still air, utility among 80 like streams on three zones has dipped to 0 for a moment. That is before the optimum is due.

@@ -113,7 +113,9 @@ HARD_MESHES = {
 @pytest.mark.slow
 @pytest.mark.parametrize("name", HARD_MESHES)
 @pytest.mark.parametrize("enlarge", [beside_too_many_zones_for_a_pool, among_too_many_streams_for_a_pool])
-def test_a_mesh_that_is_too_large_for_a_pool_reaches_the_optimum(name, enlarge):
+def test_a_mesh_that_is_too_large_for_a_pool_reaches_the_optimum(name, enlarge, monkeypatch):
+    """A zone with many groups states only 100 streams, and the patch has every zone do so."""
+    monkeypatch.setattr("airfare.protocol.allocation.constants.FEW_GROUPS", 0)
     assert lowest_share_of_the_optimum(enlarge(HARD_MESHES[name]())) > 0.95
 
 

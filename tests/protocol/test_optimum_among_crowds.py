@@ -55,7 +55,7 @@ def test_a_heavy_stream_gets_its_large_layer_among_forty_light_ones(capacities, 
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seed", ["tight 80 2", "tight 80 3"])
-def test_a_crowd_that_has_room_for_only_a_few_large_layers_comes_within_3_percent(seed):
+@pytest.mark.parametrize(("count", "number"), [(80, 2), (250, 23)])
+def test_a_crowd_that_has_room_for_only_a_few_large_layers_comes_within_3_percent(count, number):
     """One large layer of a stream in one zone must make way for the small layers of several that cross more."""
-    assert lowest_share_of_the_optimum(nearly_full_row(seed, count=80)) > 0.97
+    assert lowest_share_of_the_optimum(nearly_full_row(f"tight {count} {number}", count)) > 0.97

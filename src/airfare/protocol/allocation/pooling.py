@@ -6,7 +6,7 @@ from collections.abc import Callable, Mapping
 from airfare.model.ladder import MAX_LAYERS
 from airfare.protocol.allocation import constants as c
 from airfare.protocol.allocation.books import Path
-from airfare.protocol.allocation.statement import Statement, id_of, state
+from airfare.protocol.allocation.statement import Statement, id_of, most_stated_streams, state
 from airfare.protocol.allocation.zone import Zone
 
 
@@ -22,7 +22,7 @@ class Pooling:
     @property
     def needs_advice(self) -> bool:
         paths = self._zone.paths.values()
-        is_a_stated_crowd = c.BARGAINED_STREAMS < len(paths) <= c.MAX_STATED_STREAMS and self.is_needed
+        is_a_stated_crowd = c.BARGAINED_STREAMS < len(paths) <= most_stated_streams(self._zone) and self.is_needed
         return is_a_stated_crowd or any(path.proposed for path in paths)
 
     @property

@@ -59,11 +59,15 @@ def id_of(path: Path) -> int:
     return tag_of(f"{path.facts.terms.home} {path.facts.terms.path_id}")
 
 
+def most_stated_streams(zone: Zone) -> int:
+    return c.MAX_STATED_STREAMS if len(zone.groups) <= c.FEW_GROUPS else c.FEW_STATED_STREAMS
+
+
 def state(zone: Zone, may_rise: Callable[[Path], bool]) -> Statement | None:
     """Returns None for a zone that has too many groups, or a crowd of streams among which none stand out."""
     paths = [path for path in zone.paths.values() if path.facts.standing and (path.ceiling or path.kept)]
     unstated: list[Path] = []
-    if len(paths) > c.MAX_STATED_STREAMS:
+    if len(paths) > most_stated_streams(zone):
         stated = dict.fromkeys(foremost(paths))
         paths, unstated = list(stated), [path for path in paths if path not in stated]
         if sum([path.stake for path in unstated]) >= sum([path.stake for path in paths]):

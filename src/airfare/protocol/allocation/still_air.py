@@ -3,7 +3,7 @@
 import math
 
 from airfare.protocol.allocation import constants as c
-from airfare.protocol.allocation.bargain import Bargain, is_searched
+from airfare.protocol.allocation.bargain import Bargain, searched_paths
 from airfare.protocol.allocation.books import Path
 from airfare.protocol.allocation.draft import Draft
 from airfare.protocol.allocation.policy import Policy
@@ -18,9 +18,10 @@ class StillAir:
         self._searched: object = None  # what the last search was given
 
     def plan(self, draft: Draft) -> None:
-        highest = {path: _highest(path) for path in draft.paths if is_searched(draft, path)}
-        if not self.bargain.step(draft, highest):
+        every = {path: _highest(path) for path in searched_paths(draft)}
+        if not self.bargain.step(draft, every):
             self._policy.plan(draft)
+            highest = {path: every[path] for path in draft.paths if path in every}
             given = {
                 path: (most, path.ceiling, path.facts.allowed_elsewhere, path.facts.rent, draft.shares(path.route))
                 for path, most in highest.items()

@@ -39,7 +39,7 @@ class ThriftySharing(Sharing):
 
     def set_thrift(self, is_short: bool) -> None:
         self._is_short = is_short
-        is_crowded = len(self._zone.paths) > c.MAX_STATED_STREAMS
+        is_crowded = len(self._zone.paths) > c.FEW_STATED_STREAMS
         self.pooling.is_possible = self._policy.searches and not (is_short and is_crowded)
         self._review_thrift()
 
