@@ -8,6 +8,7 @@ from threading import Thread
 
 import pytest
 
+from airfare.telemetry import snmp
 from airfare.telemetry.polling import read
 from airfare.telemetry.readings import Peer, Unreadable
 from airfare.telemetry.settings import Make, PolledRadio
@@ -97,3 +98,20 @@ def test_a_radio_of_another_kind_and_a_wrong_community_are_each_named(agent):
     with pytest.raises(Unreadable, match="Check its address and its community") as refusal:
         readings(agent, Make.AIRMAX, airmax(("10.64.1.1", 9000)))
     assert "secret" not in str(refusal.value)
+
+
+def test_stations_that_come_back_after_the_slowest_are_found_at_the_next_poll(agent):
+    stations = [("10.64.1.1", 6000), ("10.64.2.1", 90_000), ("10.64.3.1", 90_000)]
+    found = readings(agent, Make.AIRMAX, airmax(*stations), airmax(stations[0]), airmax(*stations))
+    assert [len(each.peers) for each in found] == [3, 1, 3]
+
+
+def test_a_sectors_columns_are_walked_side_by_side(agent, monkeypatch):
+    async def walk_once_all_have_begun(*arguments, walk=snmp._walk):
+        async with asyncio.timeout(5):
+            await all_columns.wait()
+        return await walk(*arguments)
+
+    all_columns = asyncio.Barrier(6)
+    monkeypatch.setattr(snmp, "_walk", walk_once_all_have_begun)
+    assert len(readings(agent, Make.AIRMAX, airmax(("10.64.1.1", 9000)))[0].peers) == 1

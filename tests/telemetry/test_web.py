@@ -1,6 +1,9 @@
 """OpenWrt's and RouterOS's figures, from made-up routers that answer in the shapes that their makers document."""
 
 import asyncio
+import shutil
+import ssl
+import subprocess
 from base64 import b64encode
 from contextlib import aclosing
 from ipaddress import ip_address
@@ -113,3 +116,26 @@ def test_any_other_answer_is_refused_in_our_own_words(readings, kind, status, te
     [words] = readings(kind, answer)
     assert words in ("it answers HTTP 307", f"its answer is not that of a radio of the kind {kind}")
     assert "/elsewhere" not in paths
+
+
+@pytest.mark.skipif(not shutil.which("openssl"), reason="it needs openssl")
+def test_a_renewed_ca_file_is_read_at_the_next_poll(tmp_path):
+    async def read_twice():
+        app, tls = web.Application(), ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+        app.router.add_route("*", "/{path:.*}", routeros)
+        tls.load_cert_chain(tmp_path / "new.crt", tmp_path / "new.key")
+        await (server := Server(app, host="127.0.0.1")).start_server(ssl=tls)
+        files = tmp_path / "login", "wlan1", tmp_path / "old.crt"
+        radio = PolledRadio("north", Make.ROUTEROS, str(server.make_url("/")), *files)
+        async with server, aclosing(SOURCES[radio.kind](radio)) as source:
+            with pytest.raises(Unreadable, match="not trusted"):
+                await read(source)
+            shutil.copy(tmp_path / "new.crt", radio.ca_file)
+            return await read(source)
+
+    for name in "old", "new":
+        request = f"openssl req -x509 -newkey ed25519 -nodes -subj /CN={name} -keyout {name}.key -out {name}.crt"
+        names = "-addext", "subjectAltName=IP:127.0.0.1"
+        subprocess.run([*request.split(), *names], cwd=tmp_path, check=True, capture_output=True)
+    (tmp_path / "login").write_text(LOGIN, "utf-8")
+    assert asyncio.run(read_twice()).mhz == 5745

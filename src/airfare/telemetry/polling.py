@@ -67,7 +67,7 @@ class Poller:
                 if reading != last:
                     last, changed_at = reading, asked_at
                 if asked_at < changed_at + max(FROZEN_S, 2 * radio.poll_s):
-                    self._on_reading(radio, reading, asked_at + radio.poll_s + GOOD_S)
+                    self._on_reading(radio, reading, time.monotonic() + radio.poll_s + GOOD_S)
                 self._note(radio, "")
                 await asyncio.sleep(max(asked_at + radio.poll_s - time.monotonic(), radio.poll_s / 4))
 

@@ -7,7 +7,8 @@ value, so it only finds the stations now and then. Each poll asks for their valu
 import asyncio
 import math
 import time
-from collections.abc import Awaitable, Callable, Iterator, Mapping
+from collections import deque
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Any, NamedTuple
@@ -18,6 +19,7 @@ from airfare.telemetry.settings import Make, PolledRadio
 PORT = 161
 ANSWER_S, TRIES = 1.5, 4  # A full link loses datagrams, and that is when its figure matters.
 WALK_EVERY_S = 60.0
+RETURN_S = 120.0  # for which it walks at every poll while half of the stations are gone, as after a change of channel
 VALUES_AT_ONCE = 12  # The answer then fits the 484 bytes that every agent must be able to send.
 UBIQUITI = "1.3.6.1.4.1.41112.1"
 
@@ -50,7 +52,8 @@ class SnmpSource:
         self._radio, self._model = radio, MODELS[radio.kind][0]
         self._session: Any = None
         self._oids: list[str] = []
-        self._walked_at = -math.inf
+        self._walk_at = -math.inf
+        self._stations: deque[tuple[float, int]] = deque()  # how many each recent walk has found
 
     async def read(self) -> Reading:
         try:
@@ -69,40 +72,48 @@ class SnmpSource:
 
     async def _values(self) -> dict[str, object]:
         """In version 1, a request gets no value at all if one of its stations has left."""
-        walked_at, self._walked_at = self._walked_at, -math.inf  # After any failure, it connects and walks anew.
-        if time.monotonic() < walked_at + WALK_EVERY_S:
+        walk_at, self._walk_at = self._walk_at, -math.inf  # After any failure, it connects and walks anew.
+        if time.monotonic() < walk_at:
             values: dict[str, object] = {}
             for first in range(0, len(self._oids), VALUES_AT_ONCE):
                 values |= await _retried(partial(self._session.get_many, self._oids[first : first + VALUES_AT_ONCE]))
             if len(values) == len(self._oids):
-                self._walked_at = walked_at
+                self._walk_at = walk_at
                 return values
-        await self._connect()
         for model in MODELS[self._radio.kind]:
-            if values := await self._walk(model.down):
-                for column in filter(None, (model.up, model.address, model.pulse, model.mhz, model.airtime)):
-                    values |= await self._walk(column)
-                self._model, self._oids, self._walked_at = model, list(values), time.monotonic()
+            columns = filter(None, (model.down, model.up, model.address, model.pulse, model.mhz, model.airtime))
+            downs, *others = await self._walk_together(list(columns))
+            if downs:
+                values = {oid: value for column in (downs, *others) for oid, value in column.items()}
+                self._model, self._oids, self._walk_at = model, list(values), self._next_walk_at(len(downs))
                 return values
         raise Unreadable(f"it gives no capacity: it has no station, or is not of the kind {self._radio.kind}")
 
-    async def _connect(self) -> None:
+    def _next_walk_at(self, stations: int) -> float:
+        """The first stations to come back may be the slowest, and a sector is held to the best that is known."""
+        self._stations.append((now := time.monotonic(), stations))
+        while now > self._stations[0][0] + WALK_EVERY_S + RETURN_S:
+            self._stations.popleft()
+        return now if 2 * stations <= max(count for _, count in self._stations) else now + WALK_EVERY_S
+
+    async def _walk_together(self, columns: Sequence[str]) -> list[dict[str, object]]:
+        """One after another, a large sector's would take longer than a reading counts. Each needs its own session."""
+        self._session, *_ = sessions = [await self._connect() for _ in columns]
+        walks = [asyncio.create_task(_walk(*each)) for each in zip(sessions, columns, strict=True)]
+        try:
+            return await asyncio.gather(*walks)
+        finally:
+            for walk in walks:
+                walk.cancel()
+
+    async def _connect(self) -> Any:
         from gufo.snmp import SnmpVersion
         from gufo.snmp.aio import SnmpSession
 
         community = await asyncio.to_thread(read_credentials, self._radio.credentials_file)
         place = self._radio.place
         [(*_, (host, port, *_)), *_] = await asyncio.get_running_loop().getaddrinfo(place.hostname, place.port or PORT)
-        self._session = SnmpSession(str(host), int(port), community, version=SnmpVersion.v1, timeout=ANSWER_S)
-
-    async def _walk(self, column: str) -> dict[str, object]:
-        values: dict[str, object] = {}
-        rows = self._session.getnext(f"{UBIQUITI}.{column}")
-        while len(values) < MOST_STATIONS and (row := await _retried(lambda: anext(rows, None))):
-            if row[0] in values:
-                break
-            values[row[0]] = row[1]
-        return values
+        return SnmpSession(str(host), int(port), community, version=SnmpVersion.v1, timeout=ANSWER_S)
 
     def _reading(self, values: Mapping[str, object]) -> Reading:
         def rows(column: str | None) -> dict[str, object]:
@@ -122,6 +133,16 @@ class SnmpSource:
         airtime, mhz = (next(iter(rows(column).values()), None) for column in (model.airtime, model.mhz))
         mhz = mhz if isinstance(mhz, int) and mhz > 0 else None
         return Reading(tuple(peers()), positive(airtime, 0.001), mhz, tuple(rows(model.pulse).values()))
+
+
+async def _walk(session: Any, column: str) -> dict[str, object]:
+    values: dict[str, object] = {}
+    rows = session.getnext(f"{UBIQUITI}.{column}")
+    while len(values) < MOST_STATIONS and (row := await _retried(lambda: anext(rows, None))):
+        if row[0] in values:
+            break
+        values[row[0]] = row[1]
+    return values
 
 
 async def _retried(ask: Callable[[], Awaitable[Any]]) -> Any:

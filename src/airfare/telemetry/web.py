@@ -25,8 +25,9 @@ class _WebSource:
         self._http: aiohttp.ClientSession | None = None
 
     async def aclose(self) -> None:
-        if self._http:
-            await self._http.close()
+        http, self._http = self._http, None
+        if http:
+            await http.close()
 
     async def _login(self) -> tuple[str, str]:
         path = self._radio.credentials_file
@@ -49,6 +50,7 @@ class _WebSource:
                     body += chunk
             return msgspec.json.decode(body, type=shape, strict=False)
         except aiohttp.ClientSSLError:
+            await self.aclose()  # The next poll reads `ca_file` again.
             raise Unreadable("its certificate is not trusted. Name the one that signed it in `ca_file`") from None
         except aiohttp.ClientError:
             raise Unreadable("the connection to it failed") from None
