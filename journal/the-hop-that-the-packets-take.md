@@ -8,16 +8,33 @@ Both ends of a link had to arrive at one channel number. For a gap that was the 
 
 | option | verdict |
 | --- | --- |
-| Keep the gap's number, and add its first hop as a shared limit | A steward sees one channel only, so the limit would have to be split in advance among channels. |
-| Number every wire by its sending interface | The simplest rule, but it would give the two directions of every cable different zones. That changes how all cables recover, to mend a few. |
+| Number every wire by its sending interface | It would give the two directions of every cable different zones. That changes how all cables recover, to mend a few. |
 | Number a wire by the two lowest names on it | The numbers would change when a relay on a switch dies, and healthy streams would be reserved anew. |
-| **One number for each interface, which a wire takes from its first neighbour** | Chosen. A cable between two relays is as it was. A gap, and sometimes a link on a switch, has a different number at each end. |
+| One number for each interface, which a wire takes from its first neighbour, with conflicts between links of one sender | Built, and replaced within the hour. See below. |
+| **Keep each neighbour's number, give a wire's gaps and tails one number, and make the cable a shared limit** | Chosen. A gap that leaves by a radio has that radio's channel. |
 
 My worry was that the protocol needs the two ends to agree. It does not: a stream's `Open` names the sender's channel, and the receiver joins that zone. I had 120 simulated runs renumber every link at every relay, with a crash, a lost disk or a pause in each. All kept every promise, and no seat was lost. Sixteen of them are in `test_one_way_channels.py`.
+
+## The design that lost
+
+It passed the three scripts and my own tests. A new tester found six regressions in twenty minutes, nearly all on switches with several relays, which I had not tried.
+
+| what broke | why | now |
+| --- | --- | --- |
+| A gap that left by a wire evicted a stream on the radio by which it arrived. | I had dropped the far relay's channel altogether. | It counts unless the first hop is a radio. |
+| A dead relay on a switch, or across a gap, held up all other starts for 23 s. | One zone's roll call waits for everybody in earshot. | Neighbours keep their own zones, and a gap's far end on a cable is not in earshot. |
+| Figures of 5 and 50 Mbps for two neighbours on a port of 100 were added up as airtime. | Conflicts add shares of each link's own figure. | The cable is one limit, at the interface's pace. |
+| One relay that stated a channel turned its whole switch into a radio. | A wire took any neighbour's channel. | Only that neighbour's link does. |
+| A restart renumbered the wire, and lost its prices. | The number followed the first neighbour to be heard. | It follows from names alone. |
+| A refused start by a slow gap preempted a stream on the direct link. | A mere question counted as a use of that way. | A way that is too slow for the running base layers is refused as `multipath`. So is a second gap to one relay. |
+
+[experiments/one-zone-for-a-cable.patch](experiments/one-zone-for-a-cable.patch) has it.
 
 Where there are several ways to one neighbour, the survey gave the lowest channel of all of them. It now gives that of the way in use, and a stream on another way waits for the next survey, which takes up to 0.1 s.
 
 ## What is left
 
-- Two ways to one neighbour that are in use at once count as the slower, on the lower channel.
+- A cable's links on different channels learn of each other's starts from the next survey. Two that are admitted within 0.1 s may not fit, and one is then preempted.
+- A gap between two radios on different channels is booked only on the first. One that arrives by a radio is booked there at its first hop's figure.
+- Two ways to one neighbour that are in use at once count as the slower, on one channel.
 - Two relays that send to a third across one switch do not share that relay's cable.

@@ -6,6 +6,6 @@
 
 **The cause.** A wire was numbered by its pair of relays, and no two links of a wire conflicted. So several neighbours or tails on one switch were each given the whole cable too.
 
-**The fix.** An interface has one number for all that leaves by it, and a wire's links conflict if they have one sender. See [the-hop-that-the-packets-take.md](../the-hop-that-the-packets-take.md).
+**The fix.** The cable is a limit that all of its links share. A tester of the operator's tools found the same with two stated sectors behind one cable. See [the-hop-that-the-packets-take.md](../the-hop-that-the-packets-take.md).
 
 **The test.** `test_all_that_leaves_by_one_interface_shares_it_whatever_the_far_relays_have`.

@@ -97,3 +97,4 @@ The entries describe the rest.
 | `upgrade/` | [upgrading-a-running-mesh-to-2.0](../upgrading-a-running-mesh-to-2.0.md) |
 | `viewers_after_a_power_cut.py` | [successors](../successors.md) |
 | `cut-deep-for-a-wobble.patch` | [what-is-left-of-admission-and-overloads](../bugs/what-is-left-of-admission-and-overloads.md) |
+| `one-zone-for-a-cable.patch` | [the-hop-that-the-packets-take](../the-hop-that-the-packets-take.md) |

@@ -16,7 +16,7 @@ from airfare.model.stream import MAX_NAME_BYTES, Prefix
 from airfare.model.text import tidy
 
 MAX_LINKS, MAX_DEPTH = 5000, 24
-MAX_SHARED_LIMITS = 2 * MAX_DEPTH  # on one way, since each link may also be on a channel
+MAX_SHARED_LIMITS = 2 * MAX_DEPTH + 1  # on one way: each link, its channel, and the cable before them
 MIN_MBPS, MAX_MBPS = 0.001, 1e5
 
 Mbps: TypeAlias = Annotated[float, Meta(ge=MIN_MBPS, le=MAX_MBPS)]

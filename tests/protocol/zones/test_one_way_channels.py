@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from airfare.model.stream import MAX_CHANNEL, Result
 from airfare.protocol.relay import Relay
 from airfare_lab.scenario import Control, Crash, Pause, Restart, Resume
+from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import kept_promises, link, mesh, rates, replies, start
 
 
@@ -17,7 +18,9 @@ def with_own_channels(is_cable):
 
         def survey(self, now, survey):
             first = MAX_CHANNEL * is_cable + 10 * (1 + "abcd".index(self._roles.peers.name))
-            links = {name: replace(each, channel=first + each.channel) for name, each in survey.links.items()}
+            links = {
+                name: replace(each, channel=first + each.channel, is_gap=True) for name, each in survey.links.items()
+            }
             hears = frozenset((name, first + channel) for name, channel in survey.hears)
             super().survey(now, replace(survey, links=links, hears=hears, has_cables=is_cable))
 
@@ -43,3 +46,11 @@ def test_streams_keep_their_seats_and_resume_after_a_fault_on_links_whose_ends_n
     _, lines = kept_promises(scenario, make_relay=with_own_channels(is_cable))
     assert [each.result for each in replies(lines)] == [Result.OK, Result.OK, Result.REFUSED]
     assert [rates(lines, name)[-1].kbps for name in ("first", "second")] == [500, 500]
+
+
+@pytest.mark.parametrize("was_watching", [False, True])
+def test_a_dead_relay_across_a_gap_holds_up_no_start_to_another_on_the_same_cable(was_watching):
+    before = [start(1, "ab", "first")] * was_watching
+    scenario = mesh(["ab", "ac", "ad"], *before, Crash(8, "b"), start(11, "ac"), control=Control(5, 1))
+    *_, answer = replies(Simulation(scenario, make_relay=with_own_channels(is_cable=True)).finish())
+    assert answer.result is Result.OK and answer.t < 16

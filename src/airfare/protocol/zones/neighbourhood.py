@@ -5,6 +5,7 @@ from collections.abc import Callable, Container, Iterable
 from functools import reduce
 from operator import xor
 
+from airfare.model.stream import MAX_CHANNEL
 from airfare.protocol.clock import Alarm
 from airfare.protocol.ports import Survey
 from airfare.protocol.transport.feed import Urgency
@@ -42,7 +43,10 @@ class Neighbourhood:
         return self._tags_of(self.lately_heard, self._arriving) if is_changing else self._heard_tags
 
     def _tags_of(self, peers: Iterable[Peer], arriving: Container[Peer] = ()) -> tuple[int, ...]:
+        """The far ends of the gaps that share a cable send nothing on it, so no roll call waits for a dead one."""
         rivals = (peer for peer in peers if peer.name not in self.survey.faint)
+        if self._channel > MAX_CHANNEL and self.survey.has_cables:
+            rivals = (peer for peer in rivals if not (peer.link and peer.link.is_gap))
         return tuple(sorted(peer.tag for peer in rivals if peer.formats.unreadable is None or peer in arriving))
 
     @property

@@ -17,6 +17,7 @@ from tests.radio.linux.plain.chains import (
     download,
     household,
     start_relays,
+    stays,
     takes,
     watch,
 )
@@ -190,11 +191,11 @@ def test_all_that_leaves_by_one_interface_shares_it_whatever_the_far_relays_have
     """A, B and the plain router p share 5 Mbps. Behind p are C, on a lower channel, and D, on a cable."""
     roofs.share("abp", "mesh0", f"mbps = 5\n{medium}")
     chain(roofs, "pc", "mbps = 20\nchannel = 36\nlearn = false"), chain(roofs, "pd")
+    chain(roofs, "ce"), chain(roofs, "de")  # so that they become ready
     for here, there, to in "abb", "baa", "paa", "app", "apc", "apd":
         roofs[here].namespace.run(f"ip route replace {roofs[to].v4} via {roofs[there].v4} dev mesh0 onlink")
     roofs.route("cp", roofs["a"].v4), roofs.route("dp", roofs["a"].v4)
-    start_relays(roofs, "AB")
-    roofs["c"].start_relay(), roofs["d"].start_relay()
+    start_relays(roofs, "ABCDE")
     only_one_fits(roofs, *ends)
 
 
@@ -207,19 +208,48 @@ def test_a_route_through_a_plain_router_is_not_given_the_capacity_of_an_unused_d
 
 @pytest.mark.parametrize("gap", ["is left the other way round", "clears marks"])
 def test_a_stream_keeps_the_base_layers_mark_beyond_a_gap_that(roofs, gap):
-    chain(roofs, "apbc")
+    chain(roofs, "apbc"), chain(roofs, "ad")
     if gap == "clears marks":
         wall(roofs["p"].namespace, "forward priority 0", "ip dscp set 0")
     else:
         roofs.wire("a", "q"), roofs.wire("q", "b")
         roofs.route("bqa")
-    start_relays(roofs, "BC")
-    roofs["a"].start_relay()
+    start_relays(roofs, "ABCD")
 
     async def story(client):
         async with at_the_top(client, "news", roofs["c"].v4):
             ends = roofs["a"].namespace, roofs["c"].namespace, roofs["c"].v4
             await Marks(roofs.stack, *ends, PORT).comes_to_keep(MARKS[0])
             assert await Marks(roofs.stack, *ends, PORT + 1).arriving(MARKS[0]) == [0]
+
+    roofs.play("a", story)
+
+
+def test_a_gap_that_leaves_by_a_wire_shares_the_radio_by_which_it_arrives(roofs):
+    """A has a cable to the plain router p, which shares 5 Mbps with B and C."""
+    roofs.share("pbc", "mesh0", "mbps = 5\nchannel = 36\nlearn = false")
+    chain(roofs, "ap", "mbps = 5"), chain(roofs, "ad")
+    for here, there, to in "pbb", "bpa", "cbb", "bcc":
+        roofs[here].namespace.run(f"ip route replace {roofs[to].v4} via {roofs[there].v4} dev mesh0 onlink")
+    roofs.route("ap", roofs["b"].v4)
+    start_relays(roofs, "ABCD")
+    large = stream("large", roofs["b"].v4, ((3000, 80.0),))
+    roofs.play("c", lambda client: start(client, large))
+    assert roofs.play("a", lambda client: client.start(large)).cause.why is Why.FULL
+
+
+@pytest.mark.parametrize("first_way", ["direct", "another gap"])
+def test_a_start_by_a_slow_gap_is_refused_if_it_would_preempt_a_stream_on_another_way_to_that_relay(roofs, first_way):
+    chain(roofs, "apb", "mbps = 2"), chain(roofs, "ab" if first_way == "direct" else "aqb")
+    chain(roofs, "ad"), chain(roofs, "be")
+    _, address = household(roofs, "apb", 7)
+    start_relays(roofs, "ADBE")
+
+    async def story(client):
+        async with Sender(client, "first") as sender:
+            await start(sender, stream("first", roofs["b"].v4, ((5000, 80.0),)))
+            second = asyncio.create_task(client.start(stream("second", address, ((300, 50.0),))))
+            await stays(lambda: sender.grant.state is not State.PREEMPTED, 4)
+            assert (reply := await second).cause and reply.cause.dead_end is DeadEnd.MULTIPATH, reply
 
     roofs.play("a", story)

@@ -14,7 +14,7 @@ from airfare.protocol.ports import LinkUse
 from airfare.radio.capacity.autorate import IDLE, Autorate, PathReading
 from airfare.radio.capacity.estimator import LENT_MOST_SHARE
 from airfare.radio.capacity.readings import weight
-from airfare.radio.linux.kernel import KernelRoute
+from airfare.radio.linux.kernel import Address, KernelRoute
 from airfare.radio.linux.plain.targets import Panel, Target
 from airfare.radio.linux.shaping.pace import GRANTED_SHARE, PACE_HEADERS
 
@@ -44,6 +44,7 @@ class PlainLink:
         self.settings = StatedLink(name)
         self.way: KernelRoute | None = None  # by which its latest stream leaves
         self.asked_at = -math.inf  # when a stream last asked for it, or crossed it
+        self.newcomer: tuple[Address, float] | None = None  # its latest new destination, and when that came
         self.is_tail = False
         self.panel = Panel()
         self.autorate = Autorate(math.inf, _wall_time)

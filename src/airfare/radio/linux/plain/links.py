@@ -43,6 +43,7 @@ log = logging.getLogger(__name__)
 SILENCE_S = 0.5  # without an echo, after which a new destination is taken to be behind a tail
 BUSY_S = 20.0  # for which a destination counts as busy after its stream or its traffic has ended, since players pause
 CHORES_S = 1.0
+NEWCOMER_S = 3.0  # within which a start is among the crossings, if it is admitted
 TAKEN_OVER_S = 2 * CHORES_S
 PROBE_S = 0.25  # between ARP requests to a router that has stopped answering pings
 NEW_BUSY = 128  # the most destinations that are looked up each second because of their traffic
@@ -134,13 +135,27 @@ class PlainLinks:
         before, target.link = target.link, self._link_to(now, target, to)
         if target.link:
             link = self._link(target.link)
+            if self._leaves_elsewhere(now, target.link, way):
+                return DeadEnd.MULTIPATH
             link.way = way if target.link in self._stated.links else self._first_way(way, to)
             link.asked_at, link.is_tail = now, target.link != self._far_relay(target)
             if target.link != before:
                 link.welcome(str(to))
+                link.newcomer = to, now
             if target.link in self._measured and not link.is_stale:
                 return target.link
         return DeadEnd.LOOKING if target.link or now < target.unsure_since + UNSURE_S else DeadEnd.NO_RELAY
+
+    def _leaves_elsewhere(self, now: float, name: str, way: KernelRoute) -> bool:
+        """Whether a gap's streams still leave by another interface. A link has only one first hop."""
+        old = self._links[name]
+        if old.is_tail or old.way is None or old.way.interface == way.interface:
+            return False
+        viewers = {parse_address(each.to) for each in self.crossings if each.next_hop == name}
+        if old.newcomer and now < old.newcomer[1] + NEWCOMER_S:
+            viewers.add(old.newcomer[0])
+        routes = map(self._kernel.route, filter(None, viewers))
+        return any(route and route.interface == old.way.interface for route in routes)
 
     def lacks_figure(self, link: str, interface: Interface | None) -> bool:
         """A learned limit is no figure, since it comes only after an overload, and is lifted when that ends."""

@@ -113,5 +113,9 @@ def channel_limit(name: str) -> int:
     return _number(f"channel {name}")
 
 
+def cable_limit(interface: str) -> int:
+    return _number(f"cable {interface}")
+
+
 def _number(name: str) -> int:
     return zlib.crc32(name.encode()) + 1
