@@ -59,6 +59,7 @@ def simulate(story):
     with (
         asyncio.Runner(loop_factory=SimulatedLoop) as runner,
         patch("airfare.daemon.shell.clock", runner.get_loop().time),
+        patch("airfare.daemon.loading.clock", runner.get_loop().time),
     ):
         return runner.run(story)
 
