@@ -9,3 +9,5 @@
 **Fix.** Caps and stops are synced in a thread, before a viewer hears of them. A household whose earlier stream cannot be read waits 30 s, with no early start. The last serial is saved.
 
 **Test.** The tests of syncing, of the clock and of a restart in `tests/video/test_one_cap.py`.
+
+**What the fix broke.** A tester of caps found that a saved cap came back after the origin had been off for a night. I had given it no date, so that no clock could delete it. It is now dropped if the clock says that the origin has been off for eleven minutes. If that clock is wrong, the relay's listing restores the cap. Only a household that has had no stream for ten minutes, since it is served unmanaged, depends on the clock.

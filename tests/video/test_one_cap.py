@@ -99,6 +99,20 @@ async def test_a_newer_cap_wins_although_the_origins_clock_has_jumped(title, mon
         assert home.cap_in_force(await stream_of(player)) == 1000
 
 
+@pytest.mark.parametrize(("is_listed", "cap"), [(False, None), (True, 1000)], ids=["a night later", "a wrong clock"])
+@in_a_loop
+async def test_a_saved_cap_ends_only_if_both_the_clock_and_the_relay_say_that_it_is_old(
+    title, monkeypatch, is_listed, cap
+):
+    async with origin(title, old := Home(), terms=TERMS) as player:
+        old.cap(await stream_of(player), 1000)
+        await until_told(player, "CMSD-Dynamic", "mb=789")
+    clock = SimpleNamespace(monotonic=time.monotonic, time=lambda: time.time() + 40_000, time_ns=time.time_ns)
+    monkeypatch.setattr("airfare_video.viewers.interventions.time", clock)
+    async with origin(title, home := after_a_restart(old) if is_listed else Home(), terms=TERMS) as player:
+        assert home.cap_in_force(await stream_of(player)) == cap
+
+
 @in_a_loop
 async def test_a_cap_and_a_stop_are_synced_before_the_viewer_is_told_of_the_stop(title, monkeypatch):
     def write(file: sqlite3.Connection, key, value, sync):

@@ -37,7 +37,7 @@ READ_S, READS_AT_ONCE = 3.0, 16
 """A stream that the relay does not show in this time may hide a cap."""
 UNSAVED_SERIALS = 100_000
 """More streams than an origin can start between two syncs of its memory."""
-LIMITS, SERIAL = ("limits",), ("serial",)
+LIMITS, SERIAL, RAN_AT = ("limits",), ("serial",), ("ran at",)
 """Keys in the origin's memory."""
 
 
@@ -145,6 +145,10 @@ class Interventions:
         self._names, self._memory = names, memory
         self._all: dict[Recipient, Intervention] = {}
         self._saved_limits = memory.get(LIMITS, dict[bytes, Limit]) or {}
+        if time.time() > (memory.get(RAN_AT, float) or math.inf) + KEPT_S:
+            # Their households have long stopped watching. If the clock is wrong, the relay still lists their caps.
+            self._saved_limits = {}
+            self._save_limits()
         self._began_at = time.monotonic()
         self._reading = asyncio.Semaphore(READS_AT_ONCE)
         memory.put(SERIAL, names.serial, sync=True)
@@ -164,6 +168,7 @@ class Interventions:
 
     def _save_limits(self) -> None:
         self._memory.put(SERIAL, self._names.serial)
+        self._memory.put(RAN_AT, time.time())
         self._memory.put(LIMITS, self._saved_limits, sync=True)
 
     def serial_of(self, name: str) -> int:
@@ -261,6 +266,8 @@ class Interventions:
                 each.used_at = now
             elif now > each.used_at + KEPT_S:
                 del self._all[recipient]
+        if self._saved_limits:
+            self._memory.put(RAN_AT, time.time())
         if self._saved_limits and now > self._began_at + KEPT_S:
             kept = {recipient.key for recipient in self._all}
             if not kept.issuperset(self._saved_limits):
