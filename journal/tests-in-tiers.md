@@ -14,3 +14,7 @@ A script marked the 202 functions over it as `slow`, from one timed run. A file 
 
 **What went wrong.** Two batches of chaos became single tests of over ten minutes each, so they were given a pool of processes. That pool was forked, and three tests then hung in one run of two:
 their process had already solved an optimum, and its children spun waiting for HiGHS's threads, which a fork does not copy. The workers are now spawned.
+
+**On eight cores.** The tests in real time ran on a quarter as many workers as there are cores. They add up to 12,700 s, so two workers would take 106 minutes. But they use only 2,850 s of processor time.
+With eight workers on a machine whose load was between 20 and 45, 4 of 1,058 failed. Three of those had run out of processor: 28 emulated relays after a power cut, three emulators that start together, and a home with 10,000 streams. The fourth was [a bug](bugs/a-rivals-burst-made-a-link-seem-fast.md).
+So tests like those three are marked `hungry`, and still have four cores each. The rest have five workers for four cores. No limit or workload changed.

@@ -16,7 +16,7 @@ from airfare.protocol.encoding import encode
 from airfare.protocol.ledger.migration import OldManifest, OldSession
 from tests.daemon.rooftops import chain, wait_for
 
-pytestmark = pytest.mark.realtime
+pytestmark = [pytest.mark.realtime, pytest.mark.hungry]
 AT_ONCE = 200
 UNIT = (Path(__file__).parents[2] / "packaging/airfare.service").read_text()
 MEMORY_MAX_KB = 1024 * min(400, int(re.search(r"MemoryMax=(\d+)M", UNIT)[1]))

@@ -12,7 +12,7 @@ from airfare_lab.scenario import Start
 from tests.daemon.rooftops import AIRFARE, KEY, airfare
 from tests.lab.simulator.probe import chain
 
-pytestmark = pytest.mark.realtime
+pytestmark = [pytest.mark.realtime, pytest.mark.hungry]
 
 
 def test_the_parts_of_three_machines_merge_into_one_sound_record(tmp_path):

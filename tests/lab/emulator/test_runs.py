@@ -41,6 +41,7 @@ def test_larger_busy_valleys_keep_every_promise_in_simulation(relays):
 
 
 @pytest.mark.realtime
+@pytest.mark.hungry
 def test_a_busy_valley_keeps_every_promise_through_a_fade_and_a_power_cut(tmp_path):
     lines = emulate(plan := busy_valley(RELAYS), tmp_path)
     assert check(plan, lines) == {}
