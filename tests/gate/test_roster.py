@@ -278,3 +278,17 @@ def test_an_unnamed_public_address_is_a_household_only_while_the_internet_is_not
         village.run(1, *addresses)
         placed = {each.witness.address.version for each in village.tree.households.values() if each.listed != FARM}
         assert placed == versions and ("2000::/3" in village.prefixes) == (6 in versions)
+
+
+@pytest.mark.parametrize(
+    ("prefix", "own"), [("100.64.1.4/30", 2), ("100.64.1.4/30", 1), ("100.64.1.8/29", 5), ("100.64.1.4/31", 0)]
+)
+def test_on_a_subnet_between_two_routers_the_one_that_has_the_traffic_is_probed(prefix, own):
+    """The other is the tower's, which would answer from before the radio."""
+    village, network = Village(), ip_network(prefix)
+    village.load([ListedHousehold("", (prefix,))])
+    village.run(1)
+    witness = village.tree.households[prefix,].witness
+    assert witness.address == network[min(2, network.num_addresses - 1)]
+    village.run(2, str(network[own]))
+    assert village.tree.households[prefix,].witness.address == network[own]

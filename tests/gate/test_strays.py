@@ -106,6 +106,50 @@ def test_a_stray_that_has_left_its_sector_is_freed(has_a_fade):
     assert not strays(towers) and towers.household(stray).link.hop.name.startswith("via")
 
 
+SLOW_BACKHAUL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="trains take almost as long on either link"
+)
+
+
+@pytest.mark.parametrize(
+    ("is_stated", "hill_mbps", "north_mbps", "faded_kbps", "jitter_s"),
+    [
+        *((True, 90, 15, kbps, jitter_s) for kbps in (20_000, 8000) for jitter_s in (0, 0.002)),
+        *((False, 90, 30, 20_000, jitter_s) for jitter_s in (0, 0.002)),
+        (True, 45, 30, 15_000, 0),
+        pytest.param(True, 45, 30, 15_000, 0.002, marks=SLOW_BACKHAUL),
+        pytest.param(False, 45, 30, 15_000, 0, marks=SLOW_BACKHAUL),
+    ],
+)
+def test_households_that_only_shared_a_backhauls_fade_are_back_on_their_sector_soon_after_it(
+    is_stated, hill_mbps, north_mbps, faded_kbps, jitter_s
+):
+    """The fade looks like one of the north, since the south answers no ping or the backhaul is not stated."""
+    sectors = (StatedLink(name, mbps=mbps, parent="hill") for name, mbps in (("north", north_mbps), ("south", 30)))
+    towers = Towers(hill := StatedLink("hill", mbps=hill_mbps), *sectors, jitter_s=jitter_s)
+    north, south = towers.add("north", 2), towers.add("south", 2)
+    towers.add("north", 2, 0)
+    for home in south:
+        home.answers = not is_stated
+    if not is_stated:
+        towers.reload(*(replace(each, parent=None) for each in towers.stated.links.values() if each != hill))
+    warm(towers).run(3)
+    before_kbps, backhaul = got_kbps(north + south), towers.airs["hill"][0]
+    backhaul.kbps, dry_kbps = faded_kbps, backhaul.kbps
+    towers.run(25)
+    backhaul.kbps = dry_kbps
+    towers.run(40)
+    towers.run(5)
+    assert not strays(towers) and got_kbps(north + south) > 0.95 * before_kbps
+
+
+def test_a_stray_stays_on_its_real_sector_through_its_retrials():
+    towers, stray = found_stray()
+    for _ in range(12):
+        towers.run(10)
+        assert towers.household(stray).link.hop.name == "north" and delay_s(towers, "north") < 0.02
+
+
 def test_a_stray_that_answers_no_ping_takes_no_more_than_its_neighbours():
     towers = Towers(*HILL)
     listed, [stray] = towers.add("north", 3), misfile(towers, "north", None)

@@ -103,6 +103,30 @@ def test_a_sectors_fade_slows_no_sector_whose_households_answer_no_probe():
     assert got_kbps(mute) > FULL_KBPS and got_kbps(loud) > 0.85 * 8000 and delay_s(towers, "north") < 0.03
 
 
+@pytest.mark.parametrize("silent", [10, 60])
+def test_addresses_that_are_sent_a_little_and_answer_no_probe_hide_no_fade(silent):
+    towers = Towers(*HILL)
+    homes = towers.add("north", 4)
+    for home in towers.add("north", silent, 25):
+        home.answers = False
+    warm(towers).airs["north"][0].kbps = 8000
+    towers.run(2)
+    towers.run(3)
+    assert learned(towers) == {"north"} and delay_s(towers, "north") < 0.03 and got_kbps(homes) > 5000
+
+
+def test_on_no_stated_link_one_homes_slow_radio_does_not_slow_a_neighbour_that_answers_no_probe():
+    towers = Towers()
+    slow, silent, *_ = towers.add(None, 6, 0)
+    slow.airs[0].append(Air(5000))
+    slow.wanted_kbps[0], silent.answers = math.inf, False
+    warm(towers).run(5)
+    silent.wanted_kbps[0] = 30_000
+    towers.run(10)
+    towers.run(10)
+    assert got_kbps([silent]) > 0.95 * 30_000 and got_kbps([slow]) > 0.85 * 5000
+
+
 @pytest.mark.parametrize("others_kbps", [0, math.inf], ids=["alone", "among busy ones"])
 def test_one_weak_stations_queue_is_drained_and_its_sector_is_left_alone(others_kbps):
     towers = Towers(*HILL)

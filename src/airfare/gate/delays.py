@@ -2,13 +2,14 @@
 
 A link's delay is the least that the probes of one round have met. Each round asks the witness that had the least delay
 before, and one other in turn. So a queue counts only if all are behind it, and one home's poor Wi-Fi slows nobody else.
+A round that asks a silent address cannot show a queue, so those are asked mostly while there is none.
 """
 
 import math
 from collections import deque
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
-from itertools import islice
+from itertools import chain, islice
 from typing import NamedTuple
 
 from airfare.gate.capacity import CLEAR_S
@@ -21,6 +22,7 @@ LOST_S = 3.0
 USUAL_S = 6.0  # A witness that has answered so recently is expected to answer again.
 STRAGGLER_S = 0.05  # for which a round waits for its other answer, beyond twice the time of its first
 DEAF_ROUNDS = 20  # in a row that have shown nothing, after which a link's delay is not known
+UNTRIED_TURN = 8  # Behind a queue, one round in so many asks a member that is not known to answer. Otherwise half do.
 LOSS_WEIGHT = 0.02  # of each round
 LONG_TRIP_S = 0.1  # Few idle paths have a longer round trip.
 BASELINE_S = 300.0  # The quickest round trip of the last one or two such spans is taken to have met no queue.
@@ -159,12 +161,15 @@ class Panel:
 
     def __init__(self) -> None:
         self.members: Sequence[Witness | Panel] = ()
+        self._untried: Sequence[Witness | Panel] = ()
+        self._is_queued = False  # by the last round that had an answer
+        self._turns = [0, 0]  # among each of those
         self.asked_at = self.heard_at = -math.inf
         self.latest: Round | None = None
         self.delay_s = 0.0  # of the last round that showed it, both ways and from the gate
         self.loss = 0.0  # the share of recent rounds that nobody has answered
         self._quickest: Witness | Panel | None = None
-        self._turn, self._lost, self._vain = 0, 0, DEAF_ROUNDS
+        self._begun, self._lost, self._vain = 0, 0, DEAF_ROUNDS
         self._rounds: deque[tuple[Round, dict[Witness, Witness | Panel]]] = deque()
 
     @property
@@ -175,14 +180,19 @@ class Panel:
     def has_answers(self) -> bool:
         return any(each.answers for each, _ in self._rounds)
 
-    def seat(self, members: "Sequence[Witness | Panel]") -> None:
-        self.members = members
+    def has_answered_since(self, at: float) -> bool:
+        return any(each.has_answered_since(at) for each in self.members)
+
+    def seat(self, members: "Sequence[Witness | Panel]", untried: "Sequence[Witness | Panel]" = ()) -> None:
+        self.members, self._untried = members, untried
         if self._quickest not in members:
             self._quickest = None
 
     def begin(self, sent: Totals, least: int = 1) -> tuple[Round, list[Witness]]:
         """Nobody is asked unless at least so many may answer."""
-        chosen = dict(islice(self._speakers(sent.at), 2))
+        self._begun += 1
+        explores = self._begun % (UNTRIED_TURN if self._is_queued else 2) == 0
+        chosen = dict(islice(self._speakers(sent.at, explores=explores), 2))
         chosen = chosen if len(chosen) >= least else {}
         for witness in chosen:
             witness.ask(sent.at)
@@ -205,23 +215,26 @@ class Panel:
             self._lost += first.dropped
             self._close(first)
             if first.answers:
+                self._is_queued = first.delays.is_queued
                 self._quickest = members[min(first.answers, key=lambda each: each[0].round_trip_s)[1]]
             if first.is_telling:
                 self.heard_at, self.delay_s = now, first.delays.round_trip_s
                 first.lost, self._lost = self._lost, 0
                 yield first
 
-    def _speakers(self, now: float) -> "Iterator[tuple[Witness, Witness | Panel]]":
+    def _speakers(self, now: float, *, explores: bool = False) -> "Iterator[tuple[Witness, Witness | Panel]]":
         """The quickest member's witness, and then the others' in turn."""
         quickest = self._quickest
-        for place in range(-1 if quickest else 0, len(self.members)):
-            self._turn += place >= 0
-            member = self.members[self._turn % len(self.members)] if place >= 0 else quickest
-            if member is None or (place >= 0 and member is quickest):
-                continue
+        others = chain.from_iterable(map(self._in_turn, (1, 0) if explores else (0, 1)))
+        for member in chain(filter(None, [quickest]), (each for each in others if each is not quickest)):
             witness = member if isinstance(member, Witness) else next(member._speakers(now), (None,))[0]
             if witness and witness.mute_until <= now:
                 yield witness, member
+
+    def _in_turn(self, kind: int) -> "Iterator[Witness | Panel]":
+        for _ in (members := (self.members, self._untried)[kind]):
+            self._turns[kind] += 1
+            yield members[self._turns[kind] % len(members)]
 
     def _close(self, first: Round) -> None:
         self._vain = 0 if first.is_telling else self._vain + 1

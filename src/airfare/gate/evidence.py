@@ -14,10 +14,12 @@ COVER = 2  # The queue that a test needs, in trains
 SCREENS = 2  # A suspect goes on to the next stage, or is cleared, once its screenings lean one way by so many.
 LEAST_TESTS, MOST_TESTS = 6, 60
 CROSSES, LEAST_SPREAD = 0.5, 0.3  # A score above the first suggests a stray. The second is for a calm link.
+EXPLAINED = 1.1  # times what the links before it would take. A shorter wait may have been in those.
 UNSURE = 0.05  # A screening whose score is so near that shows nothing, as when the queue was full.
 MOST_SCORE = 3  # either way, so that one hiccup decides nothing
-CONVICTS, ACQUITS = 14, -3  # logarithms of the odds that it is one
-REST_S, REST_GROWTH, FOUND_REST_GROWTH = 5.0, 2, 6  # Each verdict lengthens the time until the case is tried again.
+CONVICTS, ACQUITS = 14, -3  # logarithms of the odds that it is one. The first falls to a third, as tests go on
+REST_S, REST_GROWTH = 5.0, 2  # Each acquittal lengthens the time until the case is tried again.
+RETRIAL_S = 25.0  # after a conviction, since the train may only have shared a backhaul that was in a fade
 
 
 class Verdict(Enum):
@@ -47,11 +49,11 @@ class Case:
     def verdict(self) -> Verdict | None:
         is_as_before = self.signs >= SCREENS if self.is_found else min(self.pings, self.signs) <= -SCREENS
         if is_as_before or self.tests > MOST_TESTS:
-            return Verdict.BEHIND if self.is_found else Verdict.ELSEWHERE
+            return Verdict.BEHIND if is_as_before and self.is_found else Verdict.ELSEWHERE
         if len(self.scores) < LEAST_TESTS:
             return None
         odds = sum(each - CROSSES for each in self.scores) / max(stdev(self.scores), self.spread) ** 2
-        if odds > CONVICTS:
+        if odds > max(CONVICTS * LEAST_TESTS / len(self.scores), CONVICTS / 3):
             return Verdict.BEHIND
         return Verdict.ELSEWHERE if odds < ACQUITS else None
 
@@ -89,7 +91,8 @@ def note_evidence(trial: Trial) -> None:
     score = CROSSES + (wait_s(covered, after) - CROSSES * control_s) / train_s
     cover_s = down_s(own) + max(COVER * (train_s - trial.nearer_train_s), 0) * (trial.covered is not trial.first)
     if trial.is_test and trial.nearer_train_s - cover_s < CROSSES * train_s:
-        case.scores.append(min(max(score, -MOST_SCORE), MOST_SCORE))
+        if not CROSSES * train_s < wait_s(covered, after) < EXPLAINED * trial.nearer_train_s:
+            case.scores.append(min(max(score, -MOST_SCORE), MOST_SCORE))
     elif not case.needs_tests:
         case.signs += (score > CROSSES + UNSURE) - (score < CROSSES - UNSURE)
 

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from airfare.gate.blame import Blame
 from airfare.gate.capacity import JITTER_TIMES, QUEUED_S, Sample
-from airfare.gate.delays import LOST_S, Delays, Panel, Round, Witness
+from airfare.gate.delays import LOST_S, MUTE_S, Delays, Panel, Round, Witness
 from airfare.gate.nodes import Link, Node, Station, witnesses_behind
 from airfare.gate.numbers import Direction
 from airfare.gate.strays import Strays
@@ -75,7 +75,7 @@ class Learning:
     def step(self, now: float, seconds: float) -> Iterator[Question]:
         """After each step of the tree. It probes the quiet links, so that their baselines are known when they fill."""
         links = self._tree.links
-        for link in links:
+        for link in reversed(links):
             _seat(now, link)
             _note_fades(now, link, seconds)
         ready_at = {node.hop.name: each.ready_at for node, each in self._notes.items() if isinstance(node, Link)}
@@ -222,15 +222,24 @@ class Learning:
 
 
 def _seat(now: float, link: Link) -> None:
-    """Idle households answer probes too. On a stated link they show whether one busy household's queue is its own."""
+    """Idle households answer probes too. They show whether the queue of the only busy one that answers is its own.
+
+    That matters on a stated link, and wherever a busy household that does not answer would be slowed for it.
+    """
     if link.router:
         link.panel.seat([link.router])
         return
-    members: list[Witness | Panel] = [each.panel for each in link.children.values()]
-    homes = [each for each in link.households if each.witness.mute_until <= now and not each.is_stray]
-    recent = [each for each in homes if now < each.busy_at + WITNESS_S]
-    needs_idle = link.hop.is_stated and len(recent) < 2
-    link.panel.seat(members + [each.witness for each in (homes if needs_idle else recent)])
+    filed = [each for each in link.households if not each.is_stray]
+    recent = [each for each in filed if now < each.busy_at + WITNESS_S]
+    answering = sum(each.witness.has_answered_since(now - MUTE_S) for each in recent)
+    needs_idle = answering < 2 and (link.hop.is_stated or answering < len(recent) > 1)
+    witnesses = (each.witness for each in (filed if needs_idle else recent) if each.witness.mute_until <= now)
+    members: list[Witness | Panel] = [*(each.panel for each in link.children.values()), *witnesses]
+    known = [each for each in members if each.has_answered_since(now - MUTE_S)]
+    if len(known) < 2:
+        link.panel.seat(members)
+    else:
+        link.panel.seat(known, [each for each in members if not each.has_answered_since(now - MUTE_S)])
 
 
 def _note_fades(now: float, link: Link, seconds: float) -> None:

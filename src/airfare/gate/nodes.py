@@ -67,7 +67,7 @@ class Link:
     meters: tuple[Meter, ...]  # likewise
     router: Witness | None
     children: dict[str, "Link"] = field(default_factory=dict)
-    households: set["Household"] = field(default_factory=set)
+    households: dict["Household", None] = field(default_factory=dict)  # in a fixed order, so that a run can be repeated
     draining: int = 0  # households that have left it, and whose queues are still there
     panel: Panel = field(default_factory=Panel)
 
@@ -80,8 +80,9 @@ class Link:
         return bool(self.households) or any(each.is_in_use for each in self.children.values())
 
     def may_carry(self, way: Container[str]) -> bool:
-        """Whether a household may be behind it, given the names of the links that its route and the files put it on."""
-        return all(each.hop.name in way for each in self.way() if not each.hop.is_stated)
+        """Whether a household with these links on its way may be behind it. One router can have several addresses."""
+        *_, first = self.way()
+        return first.hop.is_stated or first.hop.name in way
 
     def way(self) -> Iterator["Link"]:
         """From this one back to the gate."""

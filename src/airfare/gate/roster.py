@@ -20,7 +20,7 @@ from airfare.gate.nodes import HEADERS, Household
 from airfare.gate.numbers import DIRECTIONS, HOUSEHOLDS, Direction
 from airfare.gate.settings import OTHERS, PUBLIC, GateSettings
 from airfare.gate.tree import Tree
-from airfare.gate.ways import Entrances, Key, Route, address_in, own_addresses_in
+from airfare.gate.ways import Entrances, Key, Route, address_in, is_a_link, own_addresses_in
 from airfare.model.households import Households, ListedHousehold
 from airfare.radio.linux.kernel import Address
 
@@ -217,7 +217,8 @@ class Roster:
         address = self._prefixes.take_address_in_use(self._tree.households[key].number)
         if address is None or (prefix := self._prefix_of(key, address)) is None:
             return
-        is_elsewhere = known.in_use is not None and prefix != self._prefix_of(key, known.in_use)
+        before = known.in_use or address
+        is_elsewhere = address != before if is_a_link(prefix) else prefix != self._prefix_of(key, before)
         known.strayed_at = min(known.strayed_at, now) if is_elsewhere else math.inf
         if not is_elsewhere or now >= known.strayed_at + SWITCH_S:
             known.in_use, known.strayed_at = address, math.inf
@@ -233,7 +234,10 @@ class Roster:
         household, key = known.household, known.household.prefixes
 
         def route_to(prefix: str, *others: Address) -> Route:
-            routes = (self._route_to(household, each) for each in (*own_addresses_in(prefix, self._listed), *others))
+            own = own_addresses_in(prefix, self._listed)
+            routes = (
+                self._route_to(household, each) for each in ((*others, *own) if is_a_link(prefix) else (*own, *others))
+            )
             first = next(routes)
             return first if first.is_known else next((each for each in routes if each.is_known), first)
 

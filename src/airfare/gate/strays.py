@@ -8,6 +8,9 @@ A slower link on the way would delay that probe too, unless the probe makes up t
 link. So a test first makes such a queue, with a train to the witness. That costs airtime on a link that is short of it,
 so suspects are screened first: by whether a ping to them meets the link's queue, and then by a train alone.
 A full queue would drop the suspect's train. So a last train, to the witness, shows how much room there was.
+
+A stray is tried again and again while its link is full, with or without a queue. It stays only if its train still takes
+as long as the link's own rate implies.
 """
 
 import math
@@ -21,10 +24,11 @@ from airfare.gate.capacity import JITTER_TIMES, LEAST_KBPS, QUEUED_S
 from airfare.gate.delays import Delays, Round, Totals, Witness
 from airfare.gate.evidence import (
     COVER,
-    FOUND_REST_GROWTH,
+    CROSSES,
     LEAST_SPREAD,
     REST_GROWTH,
     REST_S,
+    RETRIAL_S,
     SCREENS,
     Case,
     Trial,
@@ -50,7 +54,7 @@ ANSWERED_S = 1.0  # after which a trial is judged, beyond the delay of the link'
 STANDING_S = 1.0  # A link whose queue lasts so long is slower than the gate knows.
 FASTER = 1.25  # A test can make a queue in a link only if those before it are so many times as fast.
 FEW = 2  # households. A link that has no more may have been given only strays
-KEPT_S = 1800.0  # after the last evidence, since a link that is held to its rate shows no more
+KEPT_S = 1800.0  # after the last evidence, since a link that is not full shows no more
 
 
 class Probe(NamedTuple):
@@ -109,6 +113,7 @@ class Strays:
         self._suspects_kbps = 0.0
         self._inquiries: dict[Link, _Inquiry] = {}
         self._trials: list[Trial] = []
+        self._holding: set[Link] = set()  # the links that are full, and hold strays to their shares
 
     def note(self, now: float, link: Link, finished: Round, own: Delays) -> None:
         """Takes each round that has shown a stated link's own delay."""
@@ -131,7 +136,11 @@ class Strays:
                 self._trials.append(trial)
             elif self._judge(now, trial):
                 moved.append(trial.household.listed.prefixes)
-        self._inquiries = {link: each for link, each in self._inquiries.items() if now < each.queued_at + KEPT_S}
+        holding = {self._tree.households[key].link for key in found}
+        self._inquiries = {
+            link: each for link, each in self._inquiries.items() if now < each.queued_at + KEPT_S or link in holding
+        }
+        self._holding = {link for link in holding if any(each.full_steps for each in link.groups)}
         self._suspects = None
         for inquiry in self._inquiries.values():
             inquiry.line = [each for each in inquiry.line if each in self._tree.busy and inquiry.is_awake(now, each)]
@@ -139,7 +148,7 @@ class Strays:
 
     def ask(self, now: float) -> Iterator[Probe]:
         """One trial, which must be sent in this order and with no pause. The links take turns."""
-        lately = (each for each in self._inquiries.items() if each[1].is_open(now))
+        lately = (each for each in self._inquiries.items() if each[1].is_open(now) or each[0] in self._holding)
         for link, inquiry in sorted(lately, key=lambda each: each[1].tried_at):
             nearer = (self._inquiries.get(each) for each in link.way() if each is not link)
             if now > inquiry.seen_at + FRESH_S or any(each and each.is_standing(now) for each in nearer):
@@ -157,11 +166,20 @@ class Strays:
         can_test = is_queued or FASTER * link.capacities[0].kbps < _nearer_kbps(link)
         for household in inquiry.line:
             case = inquiry.cases.get(household) or Case()
+            if (
+                household.link is link
+                and not is_queued
+                and can_test
+                and _nearer_kbps(link) < link.capacities[0].kbps / CROSSES
+            ):
+                case.signs = -2 * SCREENS  # A link before it would delay any train enough to pass a screening.
             if case.needs_tests:
                 is_due = can_test and now >= inquiry.tested_at + APART_S
+            elif household.link is link:
+                is_due = (is_queued or link in self._holding) and now >= case.tried_at + APART_S
+                is_due &= not inquiry.may_overflow(TRAIN_S) or now >= inquiry.tested_at + APART_S
             else:
                 is_due = is_queued if _needs_pings(now, case, household) else is_full and now >= case.tried_at + APART_S
-                is_due &= is_queued or household.link is not link
             if is_due:
                 inquiry.line.remove(household)
                 inquiry.line.insert(0 if case.needs_tests else len(inquiry.line), household)
@@ -178,7 +196,8 @@ class Strays:
         inquiry.cases = {each: case for each, case in inquiry.cases.items() if now < case.tried_at + KEPT_S}
         least_kbps = LEAST_TRAIN_S / SCREEN_USE_S * self._whole_kbps(link)
         noticeable = takewhile(lambda each: _use_kbps(each) >= least_kbps, self._suspects)
-        possible = (each for each in noticeable if inquiry.is_awake(now, each) and _may_hold(now, link, each))
+        tried = noticeable if inquiry.is_open(now) else (each for each in noticeable if each.link is link)
+        possible = (each for each in tried if inquiry.is_awake(now, each) and _may_hold(now, link, each))
         likely = [each for each in inquiry.line if each in inquiry.cases and inquiry.cases[each].needs_tests]
         return list(islice(dict.fromkeys([*likely, *islice(possible, MOST_IN_LINE)]), MOST_IN_LINE))
 
@@ -206,6 +225,9 @@ class Strays:
             yield Probe(household.witness, household.link, after)
         if packets and (case.needs_tests or inquiry.may_overflow(TRAIN_S)):
             inquiry.tested_at = now
+        if packets and (
+            inquiry.may_overflow(TRAIN_S) or (case.needs_tests and (_is_queued(link, inquiry.own) or not case.is_found))
+        ):
             yield from (_train(witness, link, control, packets), Probe(witness, link, control))
         else:
             control = after
@@ -239,7 +261,7 @@ class Strays:
         note_evidence(trial)
         if (verdict := case.verdict) is None:
             return False
-        case.rest_s = min(case.rest_s * (FOUND_REST_GROWTH if verdict is Verdict.BEHIND else REST_GROWTH), KEPT_S / 2)
+        case.rest_s = RETRIAL_S if verdict is Verdict.BEHIND else min(case.rest_s * REST_GROWTH, KEPT_S / 2)
         case.rests_until = now + case.rest_s
         case.pings, case.signs, case.tests, case.scores = 0, 0, 0, []
         for witness in witnesses_behind(link) if verdict is Verdict.BEHIND else ():
@@ -247,7 +269,7 @@ class Strays:
         if link is household.link and key in found:
             if verdict is Verdict.ELSEWHERE:
                 del found[key]
-                case.rest_s = REST_S
+                case.rest_s, case.rests_until, case.is_found = REST_S, now, False
                 return True
             found[key] = found[key]._replace(until=now + KEPT_S)
         elif verdict is Verdict.BEHIND and _may_hold(now, link, household):

@@ -92,7 +92,7 @@ class Tree:
         self.households: dict[tuple[str, ...], Household] = {}  # by prefixes
         self.found: dict[tuple[str, ...], Found] = {}  # likewise
         self.witnessed: dict[Witness, Household] = {}
-        self.stations: set[Station] = set()
+        self.stations: dict[Station, None] = {}
         self.busy: set[Household] = set()
         self.newly_classed: set[Share] = set()  # The classifier has yet to be told of their classes.
         self.classes = tuple(Tracked[int, HtbClass]() for _ in Direction)
@@ -136,7 +136,7 @@ class Tree:
         self.busy.discard(household)
         self._told.pop(household, None)
         if household.station:
-            self.stations.remove(household.station)
+            del self.stations[household.station]
         self._leave(household)
         if not _has_classes(household):
             heappush(self._free_households, household.number)
@@ -166,7 +166,7 @@ class Tree:
             capacities = tuple(self._learner(jitter_s=each.jitter_s) for each in household.link.capacities)
             household.station = Station(household, capacities)
             household.station.panel.seat([household.witness])
-            self.stations.add(household.station)
+            self.stations[household.station] = None
         return household.station
 
     def step(self, now: float, seconds: float) -> None:
@@ -315,7 +315,7 @@ class Tree:
         shares, words = tuple(Share(number, each) for each in link.groups), self._counters.household_words(number)
         household = Household(listed, number, link, shares, Witness(address), words, -math.inf)
         self.households[listed.prefixes] = self.witnessed[household.witness] = household
-        link.households.add(household)
+        link.households[household] = None
         for share in shares:
             share.has_bulk_class = share.has_calls_class = len(self.households) <= CLASSED_AT_ONCE
         self.newly_classed.update(shares if _has_classes(household) else ())
@@ -337,7 +337,7 @@ class Tree:
             household.number = heappop(self._free_households)
             household.words = self._counters.household_words(household.number)
             self.newly_classed.update(household.shares)
-        link.households.add(household)
+        link.households[household] = None
         for share, group in zip(household.shares, link.groups, strict=True):
             share.number, share.group = household.number, group
         for capacity in household.station.capacities if household.station else ():
@@ -345,7 +345,7 @@ class Tree:
 
     def _leave(self, household: Household) -> None:
         """One that has no classes has nothing to drain, so its link may go at the next step."""
-        household.link.households.remove(household)
+        del household.link.households[household]
         household.link.draining += 1
         if _has_classes(household):
             self._draining.append(_Draining(self._now + DRAIN_S, household.number, household.link, household.terms))
@@ -357,7 +357,7 @@ class Tree:
             self.tell(subject, None)
         for station in list(self.stations):
             if now > station.needed_until and all(each.kbps == math.inf for each in station.capacities):
-                self.stations.remove(station)
+                del self.stations[station]
                 station.household.station = None
         while self._draining and now > self._draining[0].until:
             _, number, link, all_terms = self._draining.popleft()

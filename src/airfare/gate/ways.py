@@ -11,7 +11,7 @@ from itertools import islice, takewhile
 from typing import NamedTuple, Protocol
 
 from airfare.gate.nodes import Hop
-from airfare.model.households import Households
+from airfare.model.households import Households, shape_of
 from airfare.model.tree import MAX_LINKS, StatedLink
 from airfare.radio.linux.kernel import INTERNET, Address, Kernel, KernelRoute, Packet
 from airfare.radio.linux.shaping.pace import PACE_HEADERS
@@ -19,6 +19,7 @@ from airfare.radio.settings import InterfaceSettings, LinuxSettings
 
 UNDER_THE_PACE = 0.997  # The relay's own queue for the interface comes after the gate's, and must stay empty.
 UNKNOWN_WAY = Hop("an unknown route", learns=False)
+LINK_BITS = 3  # A prefix with no more bits for hosts joins two routers, and the tower's is usually the first.
 MOST_NESTED = 64  # prefixes of other households that are skipped, in the search for an address of a household's own
 
 Key = tuple[str, ...]
@@ -64,7 +65,13 @@ def own_addresses_in(prefix: str, households: Households) -> list[Address]:
             else:
                 place = int(inner.broadcast_address) + 1 - int(network.network_address)
 
-    return list(islice(own(), 2)) or addresses_in(prefix)
+    found = list(islice(own(), 2)) or addresses_in(prefix)
+    return found[::-1] if is_a_link(prefix) else found
+
+
+def is_a_link(prefix: str) -> bool:
+    version, length = shape_of(prefix)
+    return 0 < (32 if version == 4 else 128) - length <= LINK_BITS
 
 
 class Ways:
