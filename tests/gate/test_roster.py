@@ -292,3 +292,15 @@ def test_on_a_subnet_between_two_routers_the_one_that_has_the_traffic_is_probed(
     assert witness.address == network[min(2, network.num_addresses - 1)]
     village.run(2, str(network[own]))
     assert village.tree.households[prefix,].witness.address == network[own]
+
+
+def test_in_a_large_tree_only_the_links_that_are_used_have_classes():
+    """The kernel takes about a minute to add those of 5,000 links."""
+    village, towers = Village(), [StatedLink(f"t{n}") for n in range(500)]
+    sectors = [StatedLink(f"s{n}", mbps=5, parent=f"t{n % 500}") for n in range(1000)]
+    listed = [ListedHousehold("", (f"100.64.{n >> 8}.{n & 255}/32",), link=f"s{n}") for n in range(1000)]
+    village.load(listed, *towers, *sectors)
+    village.run(1.5, "100.64.3.200")
+    classes = village.tree.classes[Direction.DOWN]
+    assert len(classes) < 8 * CLASSED_AT_ONCE and all(each.parent in (TOP, *classes) for each in classes.values())
+    assert village.most_kbps("100.64.3.200/32") == pytest.approx(5150, rel=0.01)

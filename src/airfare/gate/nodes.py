@@ -68,6 +68,7 @@ class Link:
     router: Witness | None
     children: dict[str, "Link"] = field(default_factory=dict)
     households: dict["Household", None] = field(default_factory=dict)  # in a fixed order, so that a run can be repeated
+    has_classes: bool = False  # Until it has, its streams pass straight through the queue.
     draining: int = 0  # households that have left it, and whose queues are still there
     panel: Panel = field(default_factory=Panel)
 

@@ -9,6 +9,7 @@ from collections import deque
 from collections.abc import Iterator, Sequence
 from copy import deepcopy
 from heapq import heappop, heappush
+from itertools import takewhile
 from typing import NamedTuple, Protocol
 
 from airfare.gate.airtime import Promised, apportion, fitting_rates, weigh
@@ -43,6 +44,7 @@ from airfare.radio.linux.kernel import Address
 DRAIN_S = 3.0
 # The kernel takes longer to add a class the more it has, and holds its network lock meanwhile. So beyond the first few
 # households, classes are added a few at a time: first those that have traffic, and then the busy households' others.
+# Beyond the first few links, each has classes once a household or a stream behind it needs them.
 CLASSED_AT_ONCE, CLASSED_IN_A_WRITE, COMPLETED_IN_A_STEP = 200, 25, 10
 NOTICED_KBPS = 10
 MOST_UNSTATED = len(LINKS) - MAX_LINKS  # links. Beyond that, a household shares only its interface and stated links.
@@ -191,6 +193,8 @@ class Tree:
             self.write_household(household)
         for link in self.links:
             self._write_link(link)
+            if link.groups[0].streams_kbps or link.groups[1].streams_kbps:
+                self._class_links(link)
         self.add_classes()
 
     def note_lapse(self) -> None:
@@ -304,10 +308,18 @@ class Tree:
             share.ceiling_kbps = min(plan_kbps, station_kbps)
             if (terms := terms_of(share)) != household.terms[direction]:
                 household.terms[direction] = terms
-                self.classes[direction].update(household_classes(terms))
+                if wanted := household_classes(terms):
+                    self._class_links(household.link)
+                    self.classes[direction].update(wanted)
+
+    def _class_links(self, link: Link) -> None:
+        """And all those before it."""
+        for each in takewhile(lambda each: not each.has_classes, link.way()):
+            each.has_classes = True
+            self._write_link(each)
 
     def _write_link(self, link: Link) -> None:
-        for classes, group in zip(self.classes, link.groups, strict=True):
+        for classes, group in zip(self.classes, link.groups, strict=True) if link.has_classes else ():
             classes.update(group_classes(group))
 
     def _add(self, listed: ListedHousehold, address: Address, link: Link) -> Household:
@@ -422,6 +434,8 @@ class Tree:
         namesakes.append(link := Link(hop, number, parent, groups, meters, None))
         self.links.append(link)
         self._unstated += not hop.is_stated
+        if len(self.links) <= CLASSED_AT_ONCE:
+            self._class_links(link)
         link.groups[Direction.DOWN].easing_steps = 0 if parent else EASING_STEPS
         return link
 
@@ -434,7 +448,7 @@ class Tree:
             if not self._named[link.hop.name]:
                 del self._named[link.hop.name]
             for classes, group in zip(self.classes, link.groups, strict=True):
-                for number in group_classes(group):
+                for number in group_classes(group) if link.has_classes else ():
                     del classes[number]
             heappush(self._free_links, link.number)
             link = link.parent
