@@ -58,7 +58,7 @@ class Row:
             home.share = household.shares[home.uploads]
         self.now, self._ticks, self._hop_ticks = 0.0, 0, round(hop_s / TICK_S)
         self._mail, self._queues_s, self._draw = defaultdict(list), [0.0] * relays, random.Random(1)
-        self.loss, self.unpriced_kbps = 0.0, {}
+        self.loss, self.unpriced_kbps, self.sends_at_most_kbps = 0.0, {}, math.inf
 
     def run(self, seconds):
         return [self._tick() for _ in range(round(seconds / TICK_S))]
@@ -73,7 +73,7 @@ class Row:
         for home in self.homes:
             alone_kbps = 3 * min(map(self.links.get, home.hops)) / len(self.homes) ** 0.5  # as TCP overshoots
             most_kbps = min(alone_kbps, math.inf if home.is_download or home.uploads else TOP_KBPS)
-            home.rates.appendleft(min(home.share.most_kbps / PACE_HEADERS, most_kbps))
+            home.rates.appendleft(min(home.share.most_kbps / PACE_HEADERS, most_kbps, self.sends_at_most_kbps))
             there = len(home.hops) * home.uploads  # A sender of uploads hears of its limit from the gateway.
             for place, hop in enumerate(home.hops):
                 sent[hop] += home.rates[(there + place) * self._hop_ticks]

@@ -51,7 +51,14 @@ def test_many_modest_households_have_their_rates_where_every_plan_has_a_minimum(
     assert min(map(least_kbps, modest)) > 0.98 * 1500
 
 
-@pytest.mark.parametrize(("rest_s", "within_s"), [(1, 1.5), (0, 26)], ids=["after a rest", "with no rest"])
+UNTRIED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its demand shows only in its next trial")
+
+
+@pytest.mark.parametrize(
+    ("rest_s", "within_s"),
+    [(1, 1.5), (0, 26), pytest.param(0, 1.5, marks=UNTRIED)],
+    ids=["after a rest", "with no rest", "at once with no rest"],
+)
 def test_a_download_that_comes_to_want_less_than_an_equal_share_gets_it(rest_s, within_s):
     towers = Towers(StatedLink("north", mbps=20))
     towers.add("north", 3, minimum_kbps=16_000)

@@ -127,6 +127,21 @@ def test_the_prices_of_a_dead_relay_hold_nobody_after_4_s(dead):
     assert row.homes[0].share.most_kbps == math.inf
 
 
+@pytest.mark.parametrize("part", [0.1, 0.25])
+def test_a_fade_that_is_too_deep_for_the_price_is_left_to_the_gates_probes_until_it_ends(part):
+    """The links' figures stay as they were, and the senders keep a queue standing."""
+    row = Row(2, LINK_KBPS, [home := Home(0, 0, 1, is_download=True)])
+    _, quotes = row.gates[0]
+    row.run(20)
+    assert quotes.is_priced(key := (f"{home.address}/32",))
+    row.fits, row.sends_at_most_kbps = part, 1.5 * part * LINK_KBPS
+    row.run(6)
+    assert not quotes.is_priced(key)
+    row.fits, row.sends_at_most_kbps = FITS, math.inf
+    row.run(40)
+    assert quotes.is_priced(key)
+
+
 def test_relays_fall_silent_once_no_gate_asks():
     row = Row(4, LINK_KBPS, [Home(0, 0, 3, is_download=True)])
     row.run(10)

@@ -302,9 +302,14 @@ class Exchange:
         return way.port in self._ports and self._ports[way.port].channel is not None
 
     def _with_hop(self, quote: Quote, way: Way, *, is_down: bool, is_free: bool) -> Quote:
-        """A guess is no reason to slow anyone, so a link with no figure has no price."""
+        """A guess is no reason to slow anyone, so a link with no figure has no price.
+
+        Unless a quote is whole, the gate also learns the path from its own probes.
+        """
         if not (way.port in self._ports and (kbps := self._ports[way.port].links_kbps.get(way.neighbour))):
             return replace(quote, is_whole=False)
+        if (air := self.groups.get(Way(way.port, ""))) and air.is_in_doubt:
+            quote = replace(quote, is_whole=False)
         hop = self._name, way.neighbour, FREE if is_free else self._tariff_of(way), kbps
         path = (quote.down if is_down else quote.up).with_hop(*hop, is_shared=self._is_shared(way))
         return replace(quote, down=path) if is_down else replace(quote, up=path)

@@ -43,6 +43,10 @@ OVERLOAD, DRAIN_S = 1.25, 2.0  # During a load of so many targets and just after
 MOST_DRAIN = 0.2  # of the airtime. It is otherwise what would drain the excess wait in a second
 FULL = 0.9  # of the target. A lighter load says nothing of a higher one
 
+# A queue that stands under a light load may be a deep fade, which no target reaches. Only a gate's cuts can test that.
+SWAMPED_WAIT_S, SWAMPED_FOR_S, LIGHT_LOAD, CLEARED_LOAD = 0.15, 3.0, 0.5, 0.6
+DOUBT_S = 120.0  # for which the figures are doubted after that, unless the air is seen to carry more
+
 Figure: TypeAlias = Annotated[float, Meta(ge=0, le=1e15)]
 
 
@@ -105,6 +109,7 @@ class AirPrice:
         self.price = 0.0  # the utility of all the airtime, at the margin
         self.has_unpriced = False
         self.room = HouseholdsRoom()
+        self._swamped_s = self._doubt_s = 0.0
         first = FIRST_TARGET if is_shared else MOST_TARGET
         self.comfort, self.limit = Target(SHORT_WAIT_S, first), Target(LONG_WAIT_S, first)
         self._equal_kbps, self._free_below = ANY_KBPS, 0 if is_shared else FREE_WIRE
@@ -112,6 +117,11 @@ class AirPrice:
     @property
     def tariff(self) -> Tariff:
         return Tariff(self.price, self._equal_kbps)
+
+    @property
+    def is_in_doubt(self) -> bool:
+        """Whether its links may carry far less than their figures, so that its price alone cannot keep a queue away."""
+        return self._doubt_s > 0
 
     def keep_room(self, now: float, sent: Sending) -> None:
         self.room.follow(now, sent.urgent / min(self.limit.load, SENDERS_TARGET), sent.urgent_crowd, sent.streams_crowd)
@@ -123,6 +133,7 @@ class AirPrice:
         """
         sent = together(senders := self._heed(senders, is_near_unpriced))
         discomfort, overload = self.comfort.follow(seconds, sent), self.limit.follow(seconds, sent)
+        self._doubt(seconds, sent)
         self._equal_kbps = round(SLACK * min(self.limit.load, SENDERS_TARGET) / max(sent.crowd, 1 / ANY_KBPS))
         if not (sent.airtime > self._free_below and sent.households and sent.slope):
             self.price = 0.0
@@ -141,6 +152,14 @@ class AirPrice:
         if (shortfall := math.exp(excess) * sent.peak / sent.airtime) < SLACK:
             price = min(price, max(shortfall, DEEPEST_FALL) * paid)
         self.price = min(price, MAX_PRICE) if price > self.price or price > NEGLIGIBLE * paid else 0.0
+
+    def _doubt(self, seconds: float, sent: Sending) -> None:
+        is_swamped = sent.wait_s > SWAMPED_WAIT_S and sent.airtime < LIGHT_LOAD
+        self._swamped_s = self._swamped_s + seconds if is_swamped else 0
+        if self._swamped_s > SWAMPED_FOR_S:
+            self._doubt_s = DOUBT_S
+        else:
+            self._doubt_s = 0 if sent.airtime > CLEARED_LOAD and sent.wait_s < LONG_WAIT_S else self._doubt_s - seconds
 
     def _heed(self, senders: Collection[Sending], is_near_unpriced: bool) -> list[Sending]:
         """Leaves out most of the traffic that has no grant and pays no price, as from a gate that has died.
