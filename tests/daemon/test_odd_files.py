@@ -105,3 +105,13 @@ def test_an_unlisted_private_ipv6_household_is_named_as_the_gate_counts_it(tmp_p
     (tmp_path / "key").write_text("ab" * 16)
     settings = Settings(parse_config(f'data_dir = "."{CONFIG}', tmp_path))
     assert settings.household_at(ip_address("fd00:0:0:7::9")).prefixes == ("fd00:0:0:7::/64",)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ConfigError, reason="the last good households are read with the refused settings"
+)
+def test_an_edit_of_the_settings_that_a_reload_refused_does_not_keep_the_relay_from_starting(tmp_path):
+    use(tmp_path, plans="name,prefixes,ceiling,weight,plain link\nMill,10.64.1.0/24,3,,own\n")
+    (tmp_path / "key").write_text("ab" * 16)
+    for config in CONFIG, CONFIG.replace('"own"', '"renamed"'):
+        assert Settings(parse_config(f'data_dir = "."{config}', tmp_path)).households.listed

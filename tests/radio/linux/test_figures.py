@@ -141,3 +141,11 @@ def test_a_routers_own_line_comes_before_that_of_its_former_relay(tmp_path, othe
     interface.note_plain_routers({"tail": PlainRouter("via farm", KernelRoute(1, ADDRESSES["farm"]))})
     asyncio.run(interface.measure(100))
     assert interface.first_hop("tail", is_shaped=False).kbps == 3000
+
+
+@pytest.mark.xfail(strict=True, reason="a link has one channel")
+def test_a_gap_between_two_radios_is_booked_on_the_one_by_which_it_arrives_too():
+    interface = Interface("gw", InterfaceSettings("eth0", channel=149, mbps=5), KEYS, True)
+    interface.far_relays = {"farm": Self("farm", 36, b"", ())}
+    link = interface.first_hop("farm", is_shaped=False)
+    assert link.channel == 36 or link.shared_limits

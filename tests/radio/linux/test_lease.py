@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import socket
 import time
 
 import pytest
@@ -10,15 +11,17 @@ import uvloop
 from airfare.model.marks import DEMOTED_MARKS
 from airfare.radio.linux.datapath.table import LEASE_MS
 from airfare.radio.linux.enforcer import TcEnforcer
-from airfare.radio.linux.shaping.classes import OPEN, class_id
+from airfare.radio.linux.shaping.classes import OPEN, UNCLASSED, class_id
 from airfare.radio.settings import InterfaceSettings, LinuxSettings
 from tests.radio.linux.roofs import Marks, wait, wall
-from tests.radio.linux.test_enforcer import PORT, applied, matched, session, thin
+from tests.radio.linux.test_enforcer import PORT, SETTINGS, applied, bench, matched, session, thin
 from tests.radio.linux.test_rules import trusts
 
+__all__ = ["bench"]
 pytestmark = pytest.mark.realtime
 
 EVERY_MARK = sorted(set(range(64)) - set(DEMOTED_MARKS.values()))  # The next relay would restore those too.
+PPPOE = 0x8864
 PORTS = range(PORT, PORT + 4)  # of a thinned stream, a stalled one, one with a `match`, and no stream
 
 
@@ -75,3 +78,16 @@ def test_the_marks_of_a_relay_that_has_died_are_not_trusted_for_as_long_as_it_is
     roofs.crash("a")
     wait(lambda: not trusts(roofs["b"]), "that to end")
     assert "a" in roofs.status("b")["neighbours"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they meet no rule, and go in a class under the pace")
+def test_after_the_lease_frames_that_are_not_ip_are_free_too(bench):
+    async def die():
+        await TcEnforcer(SETTINGS).open()
+
+    with bench.here.entered():
+        uvloop.run(die())
+        time.sleep(LEASE_MS / 1000)
+        with socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM) as raw:
+            raw.sendto(bytes(1000), ("mesh0", PPPOE))
+    assert bench.sent_bytes(class_id(OPEN)) >= 1000 > bench.sent_bytes(class_id(UNCLASSED))

@@ -12,6 +12,7 @@ from airfare.model.stream import DeadEnd, Packets
 from airfare.protocol.ports import RouteQuery
 from airfare.radio.linux.arrival import counters, spots, watch
 from airfare.radio.linux.kernel import Kernel
+from airfare.radio.linux.shaping.unshaped import Unshaped
 from airfare_lab.packets.rooftop import attach
 from tests.radio.linux.roofs import PORT, udp_socket, wall
 from tests.radio.linux.test_enforcer import V4, V6, applied, bench, matched, session
@@ -30,6 +31,7 @@ def lost_after(bench, monkeypatch):
         routing = SimpleNamespace(queries=set(queries), hop_of=lambda _: None, note_news=lambda: None)
         routing.links_to = lambda _: []
         routing.unconfirmed, routing.version, routing.can_count = set(), 0, True
+        routing.unshaped = Unshaped()
         reports = {(each.previous_hop, spots.Key.of(each).digest()): reported for each in queries}
 
         async def story(enforcer):

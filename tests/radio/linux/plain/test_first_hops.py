@@ -5,6 +5,7 @@ import shutil
 import signal
 
 import pytest
+from msgspec.structs import replace
 
 from airfare.client import Sender
 from airfare.model.marks import MARKS
@@ -251,5 +252,20 @@ def test_a_start_by_a_slow_gap_is_refused_if_it_would_preempt_a_stream_on_anothe
             second = asyncio.create_task(client.start(stream("second", address, ((300, 50.0),))))
             await stays(lambda: sender.grant.state is not State.PREEMPTED, 4)
             assert (reply := await second).cause and reply.cause.dead_end is DeadEnd.MULTIPATH, reply
+
+    roofs.play("a", story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its packets count as passing through, with no grant")
+def test_a_stream_whose_sender_reaches_its_home_through_a_plain_router_is_protected_or_refused(roofs):
+    chain(roofs, "pab")
+    start_relays(roofs, "AB")
+    news = replace(stream("news", roofs["b"].v4), source=roofs["p"].v4)
+
+    async def story(client):
+        if (await client.start(news)).result is Result.OK:
+            await asyncio.sleep(1)
+            marks = Marks(roofs.stack, roofs["p"].namespace, roofs["b"].namespace, roofs["b"].v4, PORT)
+            assert await marks.arriving(MARKS[0]) == [MARKS[0]]
 
     roofs.play("a", story)
