@@ -185,3 +185,17 @@ def test_an_old_image_of_one_disk_is_not_trusted_while_the_other_is_away(disks, 
     start_with(disks, ("old", "failing"))
     monkeypatch.setattr("airfare.daemon.stamp.Stamp.recognise", lambda *_: True)
     assert disks.run()[1] != disks.disk_id
+
+
+@pytest.mark.parametrize("ahead", [0, 1])
+@pytest.mark.parametrize("later_writes", [0, 1, 2])
+def test_a_backup_with_writes_that_were_never_confirmed_does_not_beat_the_good_copy(disks, ahead, later_writes):
+    disks.put(1 - ahead, "full")
+    disks.run(*[{"capped": b"unconfirmed"}] * 5)
+    disks.mend()
+    shutil.rmtree(backup := disks.folders[ahead].with_suffix(".backup"))
+    shutil.copytree(disks.folders[ahead], backup)
+    disks.put(ahead, "empty")
+    disks.run(*[{"capped": b"3"}] * later_writes)
+    disks.put(ahead, "old")
+    assert disks.run()[:2] == ({"capped": b"3"} if later_writes else LATEST, disks.disk_id)

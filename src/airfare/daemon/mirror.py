@@ -1,7 +1,7 @@
 """A store with a second copy on another disk, for a gateway that has no neighbour to keep one.
 
 A write succeeds only once both copies have it, so either has every confirmed change. Each write is counted. A start
-judges each copy by itself, takes the readable one with the higher count, and repairs the other as it opens it.
+judges each copy by itself, takes the later of those that it can read, and repairs the other as it opens it.
 
 A copy is *absent* while its disk cannot be read, or is not mounted. The relay then runs from the other, but writes to
 neither, because the absent copy may be the later one and must not be overtaken. Each write looks for it again.
@@ -16,6 +16,7 @@ from airfare.daemon.devices import shared_disk
 from airfare.daemon.salvage import Salvage
 from airfare.daemon.store import WRITES, DiskError, Rows, Store, StoreError
 
+CONFIRMED = "store/confirmed"  # a write's count, and that of the last write before it that both copies had
 FORMER = "store/former"  # the id and the count that a restored store had, by which it knows a copy that still has them
 
 log = logging.getLogger(__name__)
@@ -29,7 +30,7 @@ class Mirror:
         self._absent: int | None = None
         self._later = 0
         self._rows: Rows = {}  # of the later copy, until the store is opened
-        self._count = 0
+        self._count = self._confirmed = 0
         self._unconfirmed: dict[str, bytes | None] = {}  # the changes that only one copy may have
         self._complaint = ""
         self._turn = asyncio.Lock()
@@ -62,14 +63,14 @@ class Mirror:
             raise error
         self._later = _later_of(self._copies, contents)
         later, other, self._rows = self._copies[self._later], 1 - self._later, contents[self._later]
-        self.disk_id, self._count = later.disk_id, _count_in(self._rows)
+        self.disk_id, self._count, self._confirmed = later.disk_id, _count_in(self._rows), _confirmed_in(self._rows)
         if later.saved_id not in (None, self.disk_id):
             self._rows[FORMER] = b"%d %d" % (later.saved_id or 0, self._count)
         if damage:
             _condemn(self._copies[other], damage)
         if trouble := unreadable or shared:
             self._note_absent(other, trouble)
-        return {key: value for key, value in self._rows.items() if key not in (WRITES, FORMER)}
+        return {key: value for key, value in self._rows.items() if key not in (WRITES, CONFIRMED, FORMER)}
 
     def open(self, salvaged: Rows | None = None) -> None:
         self._open_both(self._later, self._rows | (salvaged or {}))
@@ -120,7 +121,7 @@ class Mirror:
             if self._absent is not None and not await self._take_back(self._absent):
                 return False
             self._count += 1
-            batch = self._unconfirmed = {**self._unconfirmed, **changes, WRITES: b"%d" % self._count}
+            batch = self._unconfirmed = {**self._unconfirmed, **changes, **self._counts()}
             results = await asyncio.gather(*(each.write(batch) for each in self._copies), return_exceptions=True)
             for index, result in enumerate(results):
                 if isinstance(result, DiskError):
@@ -129,7 +130,7 @@ class Mirror:
                 elif isinstance(result, BaseException):
                     raise result
             if is_confirmed := results == [True, True]:
-                self._unconfirmed = {}
+                self._unconfirmed, self._confirmed = {}, self._count
             return is_confirmed
 
     async def _take_back(self, index: int) -> bool:
@@ -142,7 +143,7 @@ class Mirror:
         rows = await present.contents()
         if isinstance(found, ValueError):
             _condemn(store, found)
-        elif _later_of([present, store], [{**rows, WRITES: b"%d" % self._count}, found]) == 1:
+        elif _later_of([present, store], [rows | self._counts(), found]) == 1:
             raise StoreError(f"{store.folder} is back, with changes that {present.folder} lacks: a restart reads them")
         self._copies[index].close()
         self._copies[index], self._absent = store, None
@@ -151,6 +152,9 @@ class Mirror:
             log.info("the store in %s is back", store.folder)
             self._complaint = ""
         return self._absent is None
+
+    def _counts(self) -> Rows:
+        return {WRITES: b"%d" % self._count, CONFIRMED: b"%d %d" % (self._count, self._confirmed)}
 
     def _note_absent(self, index: int, trouble: object) -> None:
         if self._absent == 1 - index:
@@ -179,10 +183,12 @@ def _later_of(copies: list[Store], contents: list[Rows]) -> int:
     if all(contents) and not _are_related(copies, contents):
         first, second = (each.folder for each in copies)
         raise StoreError(f"{first} and {second} hold different stores. Empty the one that was not in use last")
-    ranks = [
-        (_count_in(rows), bool(rows), store.disk_id == store.saved_id)
-        for store, rows in zip(copies, contents, strict=True)
-    ]
+    are_restored = [store.disk_id != store.saved_id for store in copies]
+    for own, other in (0, 1), (1, 0):  # A restored copy may be ahead only by writes that were never confirmed.
+        lacks_nothing = contents[own] and _count_in(contents[own]) >= _confirmed_in(contents[other])
+        if lacks_nothing and are_restored[other] and not are_restored[own]:
+            return own
+    ranks = [(_confirmed_in(rows), _count_in(rows), bool(rows)) for rows in contents]
     return ranks.index(max(ranks))
 
 
@@ -198,3 +204,9 @@ def _are_related(copies: list[Store], contents: list[Rows]) -> bool:
 
 def _count_in(rows: Rows) -> int:
     return int(rows.get(WRITES, 0))
+
+
+def _confirmed_in(rows: Rows) -> int:
+    """Without a record from its last write, as after a run on one disk, every write may have been confirmed."""
+    count, confirmed = map(int, rows.get(CONFIRMED, b"0 0").split())
+    return confirmed if count == _count_in(rows) else _count_in(rows)
