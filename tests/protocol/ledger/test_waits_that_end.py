@@ -21,6 +21,7 @@ from tests.protocol.ledger.stars import (
     restart,
     star,
 )
+from tests.protocol.ledger.test_uptime import without_a_clock
 from tests.protocol.meshes import LADDERS, ask, link, wait
 
 FILM, NEWS = (Start(Stream(name, "X", LADDERS["news"], 1)) for name in ("film", "news"))
@@ -121,9 +122,6 @@ def test_a_stop_that_a_full_disk_cannot_save_keeps_no_other_stream_in_doubt():
 @pytest.mark.parametrize("state", [DiskState.FULL, DiskState.FAILING])
 @pytest.mark.parametrize("neighbours", ["", "x", "xyz"], ids=["alone", "one replica", "three, of which one is dead"])
 def test_a_home_that_cannot_write_resumes_its_streams_after_each_restart_and_confirms_nothing(neighbours, state):
-    def without_a_clock(name, wall_time, **options):
-        return Relay(name, **options)
-
     scenario = mixed(["hX", *(f"h{name}" for name in neighbours)], *crash(20, neighbours[2:]), duration_s=999)
     simulation = Simulation(scenario, Hazards(disks=(DiskTrouble("h", 19, 100, state),)), make_relay=without_a_clock)
     simulation.run_until(5)
@@ -155,3 +153,19 @@ def test_a_request_that_waits_names_the_disks_that_it_waits_for(faults, full_unt
     simulation.run_until(15)
     assert (reply := ask(simulation, "h", Stop("stopped"))).waits_for == awaited
     assert reply_words("stopped", reply).endswith(", ".join(awaited))
+
+
+@pytest.mark.parametrize(
+    "shows_its_version",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk has it"))],
+)
+def test_versions_rise_although_a_home_with_no_clock_could_save_its_last_epoch_nowhere(shows_its_version):
+    hazards = Hazards(disks=(DiskTrouble("h", 19, 99, DiskState.FULL),))
+    simulation = Simulation(mixed(["hX"], duration_s=999), hazards, make_relay=without_a_clock)
+    simulation.run_until(5)
+    confirmed(simulation, FILM)
+    simulation.run_until(20)
+    reboot(simulation)
+    seen = max(confirmed(simulation, Refresh("film")).grant.version for _ in range(20))
+    reboot(simulation)
+    assert confirmed(simulation, Refresh("film", seen if shows_its_version else None)).grant.version > seen
