@@ -16,7 +16,7 @@ from airfare_lab.chaos import run
 
 
 def ok_before_any_save(patch):
-    patch.setattr(Quorums, "_held", lambda quorums, lineup, **_: quorums.position)
+    patch.setattr(Quorums, "_held", lambda quorums, *_, **__: quorums.position)
 
 
 def ok_before_the_sync(patch):
@@ -24,7 +24,7 @@ def ok_before_the_sync(patch):
 
 
 def ok_before_the_replicas(patch):
-    patch.setattr(Quorums, "_held", lambda quorums, lineup, **_: quorums.saved)
+    patch.setattr(Quorums, "_held", lambda quorums, *_, **__: quorums.saved)
 
 
 def answer_before_catching_up(patch):
