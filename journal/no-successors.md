@@ -32,6 +32,8 @@ A heavier title needs a new stream, because the origin's own numbers cannot rais
 | Raise the cap as an operator would | The origin could then not tell its own cap from an operator's, and a crash would leave it raised. |
 | Start a stream with only the added rate, stop the old one, and revise the new one | Chosen. It is judged as a revision is. A newcomer can take the freed air between the stop and the revision, and the title then gets 503. |
 
+I first went back to a lighter title in the same way. A tester paused the origin in that gap, and the household lost a place that it had had all along. For a lighter title the stream is now replaced only if there is room beside it. Otherwise it is revised, and the pacer keeps to the cap until there is.
+
 ## What it costs
 
 | after a power cut that leaves one of up to five replicas dead | before | now |

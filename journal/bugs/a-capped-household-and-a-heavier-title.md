@@ -6,7 +6,7 @@
 
 **Cause.** A new cap needs a new stream, which needed room beside the old one. Its refusal was not recorded.
 
-**Fix.** The new stream asks only for what it adds, and is revised once the old one has stopped. A refusal gives 503.
+**Fix.** The new stream asks only for what it adds, and is revised once the old one has stopped. A refusal gives 503. If there is no room to replace it for a lighter title, the stream is revised, and the origin paces it by the cap until it can be replaced.
 
 **Test.** `test_a_capped_household_plays_a_heavier_title_if_it_fits_and_has_its_cap_again_afterwards`.
 

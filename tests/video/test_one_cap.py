@@ -32,10 +32,10 @@ def quick(monkeypatch):
         monkeypatch.setattr(f"airfare_video.viewers.{name}", value)
 
 
-async def keeps_to(player, kbps):
+async def keeps_to(player, kbps, url="/large.m4s"):
     """Whether a download is no faster than that. A busy machine can only make it slower."""
     began_at = time.monotonic()
-    async with player.get("/large.m4s", raise_for_status=True) as response:
+    async with player.get(url, raise_for_status=True) as response:
         await response.content.readexactly(size := kbps * 125 // 2)
     return size < kbps * 125 * (time.monotonic() - began_at + 0.15)
 
@@ -172,6 +172,24 @@ async def test_a_capped_household_plays_a_heavier_title_if_it_fits_and_has_its_c
         assert home.terms() == [(2000, 2000) if fits else (500, cap)]
         await player.post("/heavy/manifest.mpd"), await fetch(player, "/light/manifest.mpd")
         await until(lambda: home.terms() == [(500, cap)])
+
+
+@in_a_loop
+async def test_a_capped_household_keeps_its_stream_for_a_lighter_title_while_there_is_no_room_for_another(tmp_path):
+    write_one_rendition(tmp_path / "light", 340_000), write_one_rendition(tmp_path / "heavy", 1_540_000)
+    (tmp_path / "light/large.m4s").write_bytes(bytes(1_000_000))
+    async with origin(tmp_path, home := Link(2000), terms=TERMS) as player:
+        home.cap(await stream_of(player, "/light/low-01.m4s"), 1000)
+        await player.post("/light/manifest.mpd"), await fetch(player, "/heavy/manifest.mpd")
+        await until(lambda: home.terms() == [(2000, 2000)])
+        name, starts, home.room_kbps = await stream_of(player, "/heavy/low-01.m4s"), len(home.starts), 501
+        await player.post("/heavy/manifest.mpd"), await fetch(player, "/light/manifest.mpd")
+        await until(lambda: len(home.starts) > starts + 2)
+        assert (await stream_of(player, "/light/low-01.m4s"), home.terms()) == (name, [(500, 2000)])
+        home.grant(State.ACTIVE, 2000)
+        assert await keeps_to(player, 1000, "/light/large.m4s")
+        home.room_kbps = 1000
+        await until(lambda: home.terms() == [(500, 1000)])
 
 
 class Waiting(Home):
