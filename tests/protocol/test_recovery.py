@@ -440,6 +440,13 @@ def test_a_recovered_stream_runs_on_the_idle_air_of_a_stream_that_stays_preempte
     assert 0 < began[State.ACTIVE] - rates(lines, "other")[-1].t <= 14
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-start-with-no-sender-preempted.md")
+def test_a_recovered_stream_that_nobody_follows_runs_on_the_idle_air_of_a_stream_that_stays_preempted():
+    lines, began = beside_a_stream_that_is_preempted(until=100, is_followed=False)
+    assert (State.ACTIVE in began, states(lines, "other")) == (True, [State.ACTIVE, State.PREEMPTED])
+    assert 0 < began[State.ACTIVE] - rates(lines, "other")[-1].t <= 14
+
+
 @pytest.mark.parametrize("dip_s", [3, 9])
 def test_a_recovered_stream_gives_the_air_back_to_a_higher_rank_that_a_dip_preempts(dip_s):
     lines, began = beside_a_stream_that_is_preempted(until=30 + dip_s, is_followed=True)
@@ -583,14 +590,22 @@ def test_a_home_that_has_opened_millions_of_paths_still_keeps_its_seats_after_a_
     assert not check(simulation.scenario, simulation.finish())
 
 
-@pytest.mark.parametrize("disk", ["kept", "empty"])
-def test_a_stream_has_its_rank_although_the_power_fails_everywhere_as_its_ok_arrives(disk):
+LIKE_AN_UNANSWERED_START = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see journal/bugs/only-a-follower-saved-a-rank.md"
+)
+
+
+@pytest.mark.parametrize(
+    ("disk", "is_followed"),
+    [("kept", False), ("empty", True), pytest.param("empty", False, marks=LIKE_AN_UNANSWERED_START)],
+)
+def test_a_stream_has_its_rank_although_the_power_fails_everywhere_as_its_ok_arrives(disk, is_followed):
     """If no disk is left that knows of the `ok`, only a follower tells it from a start that never had one."""
     simulation, _ = answered_before_the_crash(followed=False, crash_after_s=0)
     simulation.add(*(event for name in "bw" for event in (Crash(simulation.now, name), Restart(10, name))))
     simulation.run_until(24)
     simulation.restore({"a": {}} if disk == "empty" else {})
-    if disk == "empty":
+    if is_followed:
         simulation.at(25.1, lambda: simulation.hosts["a"].ask(stream.Refresh("s"), lambda _: None))
     simulation.run_until(35)
     assert simulation.relay("a").session("s").grant.state is State.ACTIVE
