@@ -8,6 +8,6 @@
 
 **The fix.** A receipt whose cap is not in force makes its own cap and ladder the last pair. The revision gives way, since the home would have called it `invalid`.
 
-**What is left.** A cap that returns with a disk, and with no receipt, [still gives way](../waiting-in-place-of-the-ledgers-limits.md).
+**What is left.** A cap that returns with a disk, and with no receipt, [still gives way](../waiting-in-place-of-the-ledgers-limits.md). That is an expected failure.
 
-**The tests.** `test_a_cap_that_only_a_receipt_has_kept_overrules_a_higher_base_layer` in `tests/protocol/test_caps_and_revisions.py`, and `Outliving` in the model, whose judge no longer lets a receipt's cap yield.
+**The tests.** `test_a_confirmed_cap_that_returns_overrules_a_higher_base_layer` in `tests/protocol/test_caps_and_revisions.py`, and `Outliving` in the model, whose judge no longer lets a receipt's cap yield.

@@ -109,17 +109,27 @@ def test_a_change_of_route_does_not_let_a_higher_base_layer_in_that_fits_on_neit
     assert {grant.state for grant in other} <= {State.ACTIVE}
 
 
-def test_a_cap_that_only_a_receipt_has_kept_overrules_a_higher_base_layer():
+NO_PROOF = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a disk does not show that it was confirmed")
+
+
+@pytest.mark.parametrize("keeper", ["a receipt", pytest.param("a disk", marks=NO_PROOF)])
+def test_a_confirmed_cap_that_returns_overrules_a_higher_base_layer(keeper):
     simulation = running()
     backups = simulation.back_up("abw")
     receipt = ask(simulation, "a", Cap("s", 700)).grant.receipt
+    later = simulation.back_up("w")
     simulation.hosts["a"].senders.pop("s").lose()
     simulation.add(*(event for name in "abw" for event in (Crash(20, name), Restart(21, name))))
     simulation.run_until(20.5)
     simulation.restore(backups)
     simulation.run_until(35)
     assert ask(simulation, "a", Revise("s", HEAVY, 1.0)).result is Result.OK
-    assert ask(simulation, "a", Refresh("s", receipt=receipt)).grant.kbps <= 700
+    if keeper == "a receipt":
+        assert ask(simulation, "a", Refresh("s", receipt=receipt)).grant.kbps <= 700
+    else:
+        simulation.add(Crash(45, "w"), Restart(46, "w"))
+        simulation.run_until(45.5)
+        simulation.restore(later)
     wait(simulation, 10)
     found = listed(simulation)
     assert (found.cap, found.stream.ladder, found.grant.kbps) == (700, LIGHT, 500)
