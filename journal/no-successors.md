@@ -42,3 +42,5 @@ I first went back to a lighter title in the same way. A tester paused the origin
 | the origin's viewers play again | 32 s after the cut | about 32 s after the relay is back |
 | the same, if the origin has restarted too | at once | 30 s after its first listing |
 | who is then held to the base layer, with three or more replicas | those who were watching | all who arrive within eleven minutes |
+
+`experiments/viewers_after_a_power_cut.py 100 5 1 5` ran once, on two cores of a busy machine. The last of 100 viewers played again 37.5 s after the relays' processes were started, which is 42.5 s after the cut, against 32.1 s before. All had their top rendition 3.9 s after the replica's start.

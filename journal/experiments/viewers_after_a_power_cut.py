@@ -3,7 +3,7 @@
     PYTHONPATH=. python journal/experiments/viewers_after_a_power_cut.py VIEWERS NEIGHBOURS DEAD OFF_S
 
 The gateway has that many neighbours, each on a channel of its own. Every relay is killed, and all but the dead ones
-start again after OFF_S. Each viewer behind a live neighbour fetches one segment a second. See ../successors.md.
+start again after OFF_S. Each viewer behind a live neighbour fetches one segment a second. See ../no-successors.md.
 """
 
 import asyncio
@@ -42,13 +42,13 @@ async def watch(url, n, served):
         while True:
             async with player.get(f"{url}/to/r{1 + DEAD + n % (NEIGHBOURS - DEAD)}/low-01.m4s") as response:
                 assert response.status == 200 and await response.read(), response.status
-                served.append((time.monotonic(), "~" in response.headers["Airfare-Stream"]))
+                served.append((time.monotonic(), "mb=389" in response.headers["CMSD-Dynamic"]))
             await asyncio.sleep(1)
 
 
-async def first(records, since, is_successor):
+async def first(records, since, is_held):
     def times():
-        return [next((at for at, its in each if at > since and its == is_successor), 0) for each in records]
+        return [next((at for at, its in each if at > since and its == is_held), 0) for each in records]
 
     while not all(times()):
         await asyncio.sleep(0.2)
@@ -68,11 +68,11 @@ async def measure(folder, relays):
         await asyncio.sleep(OFF_S)
         for each in relays[:1] + relays[1 + DEAD :]:
             each.process.wait(), each.start()
-        print("playing again after the cut:", await first(records, cut_at, True), flush=True)
+        print("playing again after the relay's start:", await first(records, cut_at + OFF_S, True), flush=True)
         back_at = time.monotonic()
         for each in relays[1 : 1 + DEAD]:
             each.process.wait(), each.start()
-        print("on their own streams after the repair:", await first(records, back_at, False))
+        print("at the top rendition after the repair:", await first(records, back_at, False))
         for viewer in viewers:
             viewer.cancel()
 

@@ -1,4 +1,5 @@
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
@@ -35,3 +36,16 @@ def test_after_a_cut_it_pauses_while_what_it_sent_too_fast_drains(monkeypatch, k
     pacer.set_rate(kbps)
     asyncio.run(pacer.take(1))
     assert waits == [pytest.approx(pause_s)]
+
+
+def test_a_turn_that_comes_after_a_pause_of_the_origin_sends_nothing_on_the_old_grant(monkeypatch):
+    async def sleep(seconds):
+        clock.now += seconds + next(pauses_s, 0)
+
+    async def take_twice():
+        return await pacer.take(1_000_000), await pacer.take(1_000_000) > 0
+
+    clock, pauses_s, pacer = SimpleNamespace(now=100.0, monotonic=lambda: clock.now), iter([3]), Pacer(1000)
+    monkeypatch.setattr("airfare_video.viewers.pacer.time", clock)
+    monkeypatch.setattr("airfare_video.viewers.pacer.asyncio.sleep", sleep)
+    assert asyncio.run(take_twice()) == (0, True)

@@ -3,6 +3,9 @@
 import asyncio
 import time
 
+from airfare.client.feed import WAKING_S
+from airfare.model.stream import QUIET_S
+
 SLICE_S = 0.02
 """Bytes go out this much at a time, so a cut takes effect this soon."""
 LEAST_PORTION = 0.1
@@ -43,7 +46,11 @@ class Pacer:
         """
         self.charge(0)
         async with self._turn:
-            await asyncio.sleep(max(0, self._free_at - time.monotonic()))
+            due_at = max(self._free_at, now := time.monotonic())
+            await asyncio.sleep(due_at - now)
+            if time.monotonic() > due_at + QUIET_S:  # The origin was paused, and its grant is about to be stalled.
+                await asyncio.sleep(WAKING_S)
+                return 0
             if not self.kbps:
                 return 0
             now = time.monotonic()
