@@ -42,6 +42,8 @@ Six missed the optimum. One was the generator's fault, since the audit judged a 
 
 That last rule did not mend its seed. The run also needs an exchange across three zones that gains nothing in any one of them, which only a pool can find, and its zones had over the 100 streams that a pool took. Two of 37 nearly full rows with 160 or 250 streams stayed at 93.8% and 94.6% for the same reason. A zone with few groups now states up to 400 streams, and those three runs reach at least 99.4%. Larger zones with room for only a few layers still rest on prices.
 
+A second batch found two more. In 70000001209, which was our own regression, a zone of over 400 streams followed the advice that it had for only some of them, and its heavy stream stayed at its base layer. A crowd now follows advice only if all its streams have some. In 70000001441, a search swapped 26 like streams after 30 s, because they seemed to pay different prices elsewhere. In settled air, a search must now gain utility in its own zone.
+
 ## What it costs
 
 Zones hear of each other's prices in steps, so like streams can seem to pay different prices for a while, and are then swapped for no gain. In the first 12 s of still air, utility among 80 like streams on three zones has dipped to 0 for a moment. That is before the optimum is due.

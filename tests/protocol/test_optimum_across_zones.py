@@ -113,10 +113,16 @@ HARD_MESHES = {
 @pytest.mark.slow
 @pytest.mark.parametrize("name", HARD_MESHES)
 @pytest.mark.parametrize("enlarge", [beside_too_many_zones_for_a_pool, among_too_many_streams_for_a_pool])
-def test_a_mesh_that_is_too_large_for_a_pool_reaches_the_optimum(name, enlarge, monkeypatch):
-    """A zone with many groups states only 100 streams, and the patch has every zone do so."""
-    monkeypatch.setattr("airfare.protocol.allocation.constants.FEW_GROUPS", 0)
+def test_a_mesh_that_is_too_large_for_a_pool_reaches_the_optimum(name, enlarge):
     assert lowest_share_of_the_optimum(enlarge(HARD_MESHES[name]())) > 0.95
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("name", HARD_MESHES)
+def test_a_crowd_reaches_the_optimum_although_its_zones_state_only_the_streams_that_stand_out(name, monkeypatch):
+    """A zone with many groups does that among over 100 streams, and the patch has every zone do so."""
+    monkeypatch.setattr("airfare.protocol.allocation.constants.FEW_GROUPS", 0)
+    assert lowest_share_of_the_optimum(among_too_many_streams_for_a_pool(HARD_MESHES[name]())) > 0.95
 
 
 @pytest.mark.slow

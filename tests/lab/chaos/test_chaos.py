@@ -86,8 +86,9 @@ def test_far_rivals_keep_their_promises_in_a_fade():
 
 @pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
-def test_far_rivals_that_meet_end_their_overload_in_time():
-    check_batch([far_rivals.SEEDS[4]], late_share=0)
+@pytest.mark.parametrize("number", [4, 1255], ids=["a late overload as they meet", "a needless preemption"])
+def test_an_open_bug_among_far_rivals_is_mended(number):
+    check_batch([far_rivals.SEEDS[number]], late_share=0)
 
 
 def test_a_run_goes_on_until_a_relay_that_nobody_remembers_has_answered():
