@@ -26,19 +26,20 @@ All of a household's prefixes share a plan, and an HTB class has one parent. So 
 |---|---|
 | The first prefix that leads into the mesh | A management network that also runs through the mesh, on a slow VLAN, would hold the household to that. |
 | The hops that all its prefixes share | It never limits wrongly, but the household would leave its sector's count. Each household with both versions of IP would also lose the link beyond its router. |
-| **The prefix that it uses** | Chosen. The classifier keeps the address of its latest large packet. The household moves once only other prefixes have been seen for 2 s. An IPv4 route on the same interface stands for an IPv6 one. |
+| **The prefix that it uses** | Chosen. The classifier keeps the address of its latest large packet. The household moves once only other prefixes have been seen for 2 s. An IPv4 route on the same interface stands for an IPv6 one. A tester then showed that a call on a slow second route held the first prefix to 0.56 Mbps for good, so a household on a full link moves at once to a faster route that it also uses. |
 
 ## Where a stated link goes
 
-It must have one class, and so one parent.
+An HTB class has one parent.
 
 | option | why it was or was not chosen |
 |---|---|
 | Always at the top | The gate would no longer deal out a full interface, nor learn the first hop. |
 | Under the route of most of its households | With two VLANs of 30 Mbps before a sector of 60, it would hold the sector to 30. |
-| **Under the hops that all its households share** | Chosen. The usual layout keeps its tree, and nobody is held to a hop that it does not cross. |
+| Under the hops that all its households share | I chose it first, and a tester broke it. One idle household on a second interface took both interfaces out of the tree, so weights of 1 and 3 got 8.8 Mbps each. One flapping route rebuilt the whole sector every 2 s, and a call lost 16%. |
+| **A copy under each interface, beneath the router of most of its households** | Chosen. The copies divide the rate as sectors on one channel do. A router is taken at three quarters of the households, left at half, and not taken again for 120 s. |
 
 ## What it costs
 
 A route takes three questions to the kernel in place of one. A busy household's route is checked sooner, and an idle one's later: a round of 12,000 takes 62 s in place of 47.
-Where a stated link's households use two interfaces, the gate does not deal those interfaces out among them. The relay's own queue still holds each to its rate.
+A minority of a stated link's households can be counted on the hop to a router that they do not use. Copies under two interfaces can overfill their link for a step when one of them wakes.

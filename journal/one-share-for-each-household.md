@@ -26,7 +26,8 @@ The cost is that a call at over seven eighths of what its household can get lose
 |---|---|
 | Make all turns four times as long, always | A round of ten households at 10 Mbps would take 190 ms, for which every page would wait. |
 | A ceiling for the household, as for slow stations | It needs the rate that a turn yields, which is measured late. With only small weights on a link, it would swing. |
-| **Lengthen the turns of a full link while one needs it** | Chosen. It is exact, and costs nothing where all weights are 1 and no call nearly fills a share. |
+| Lengthen the turns of a full link while one needs it | It is exact, but one weight of 0.25 made every light user wait 130 ms in place of 42. It is kept only for a call that nearly fills a share beside its own download. |
+| **Shorten all downloads' turns less** | Chosen for small weights. A round is never longer than with equal turns. Films are favoured less on that link meanwhile. |
 
 A download keeps at least a quarter of its turn, at any weight. That was already so at a weight of 1.
 

@@ -6,6 +6,6 @@
 
 **Cause.** The tree was keyed by the whole way, so each next router, interface and version of IP had its own copy of the link.
 
-**Fix.** A stated link goes under the hops that all its households share. They now get 39.3 Mbps together. See [the design](../a-plan-needs-only-the-file.md).
+**Fix.** A stated link has one place on each interface, and those places divide its rate. They now get 39.3 Mbps together. See [the design](../a-plan-needs-only-the-file.md).
 
-**Test.** `gate/test_roster.py`, the random routes and `test_a_stated_link_is_under_its_router_again_once_all_its_households_are`.
+**Test.** `gate/test_roster.py`, the random routes and the flapping route, and `gate/test_max_min.py::test_a_stated_link_that_several_interfaces_lead_to_has_one_rate`.

@@ -6,6 +6,6 @@
 
 **Cause.** A station with no figure was taken to be the best.
 
-**Fix.** It is so taken only while its household is known to be busy.
+**What was tried.** It is open. Leaving out a station unless its household was known to be busy made the script pass. But OpenWrt gives no addresses, so a busy station with no figure would be left out for good, and its sector held to the others' figures. That was undone, and the manual now says what happens.
 
-**Test.** `gate/test_radios.py::test_an_idle_station_with_no_figure_does_not_lift_its_sectors_limit`.
+**Test.** `gate/test_radios.py::test_an_idle_station_with_no_figure_does_not_lift_its_sectors_limit` is expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause.** HTB sends at least a frame in a turn, and a download's turn at those weights was shorter.
 
-**Fix.** On such a link all turns are two or four times as long. They now get 0.30, 0.54 and 1.12. See [the design](../one-share-for-each-household.md).
+**Fix.** On such a link all downloads give up less to films, so that no turn is under a frame. See [the design](../one-share-for-each-household.md).
 
 **Test.** `gate/test_max_min.py::test_downloads_share_by_their_weights`.

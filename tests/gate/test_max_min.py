@@ -41,6 +41,7 @@ class Home:
     minimum_kbps: float = 0
     booked_kbps: float = 0
     direction: Direction = Direction.DOWN
+    interface: str = "eth0"
     got: list[tuple[float, float]] = field(default_factory=list)  # of TCP and of UDP, in each step
 
     @property
@@ -70,7 +71,7 @@ class Fluid:
         for number, home in enumerate(homes):
             address, least = ip_address("10.64.0.1") + number, home.minimum_kbps
             listed = ListedHousehold("", (f"{address}/32",), None, None, home.weight, least, least, home.link)
-            way = Ways(Households([listed], self.stated)).to(address, InterfaceSettings("eth0"), None)
+            way = Ways(Households([listed], self.stated)).to(address, InterfaceSettings(home.interface), None)
             self.homes[home] = self.tree.place(listed, address, way)
             self.homes[home].booked_kbps = home.booked_kbps
         for step in range(80):
@@ -231,6 +232,13 @@ def test_seats_and_calls_that_fit_together_both_come_before_downloads(is_udp, se
     assert all(each.kbps > 0.99 * seat_kbps for each in viewers) and all(
         each.kbps > 0.999 * call_kbps for each in callers
     )
+
+
+@pytest.mark.parametrize("interfaces", ["aab", "abc", "abbb"])
+def test_a_stated_link_that_several_interfaces_lead_to_has_one_rate(interfaces):
+    homes = [Home("north", math.inf, interface=each) for each in interfaces]
+    Fluid([StatedLink("hill", mbps=90), StatedLink("north", mbps=12, parent="hill")], homes)
+    assert [each.kbps for each in homes] == pytest.approx([12_000 * PACE_HEADERS / len(homes)] * len(homes), rel=0.03)
 
 
 def test_calls_take_nothing_from_the_seats():

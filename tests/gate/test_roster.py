@@ -14,7 +14,7 @@ from airfare.gate.numbers import HOUSEHOLDS, Direction, Part, household_class
 from airfare.gate.roster import FORGET_S, STRANGERS_AT_ONCE, Roster
 from airfare.gate.settings import GateSettings, Pool
 from airfare.gate.tree import CLASSED_AT_ONCE, MOST_UNSTATED, Tree
-from airfare.gate.ways import Ways
+from airfare.gate.ways import REJOIN_S, Ways
 from airfare.model.households import Households, ListedHousehold
 from airfare.model.tree import StatedLink, StatedTree
 from airfare.radio.linux.datapath.htb import TOP
@@ -185,7 +185,7 @@ def random_route(draw, table, prefix):
 
 
 @pytest.mark.parametrize("seed", range(12))
-def test_whatever_the_routes_every_prefix_has_its_plan_and_a_stated_link_has_one_place(seed):
+def test_every_prefix_has_its_plan_on_any_routes_and_a_stated_link_has_one_place_on_an_interface(seed):
     draw, village = random.Random(seed), Village(is_lazy=seed % 3 == 0)
     links = StatedLink("hill", mbps=90), StatedLink("north", mbps=50, parent="hill"), StatedLink("vale", mbps=50)
     for _ in range(4):
@@ -204,8 +204,8 @@ def test_whatever_the_routes_every_prefix_has_its_plan_and_a_stated_link_has_one
             village.run(seconds, *busy)
             for household, prefix in ((each, prefix) for each in listed for prefix in each.prefixes):
                 assert village.most_kbps(prefix) == pytest.approx(HEADERS * household.ceiling_kbps)
-        in_use = [each.hop.name for each in village.tree.links if each.hop.is_stated and each.is_in_use]
-        assert len(in_use) == len(set(in_use))
+        in_use = [each for each in village.tree.links if each.hop.is_stated and each.is_in_use]
+        assert len(in_use) == len({(each.hop.name, [*each.way()][-1].hop.name) for each in in_use})
         for address, household in busy.items():
             way, route = village.way(address), village.table.route(Packet(ip_address(address)))
             assert household.link is None or way[-1] == household.link
@@ -229,14 +229,39 @@ def test_a_household_is_not_placed_by_an_address_that_another_has_within_its_pre
     assert [village.way(f"100.64.2.{host}")[-1] for host in (1, 4, 9)] == ["south", "south", "north"]
 
 
-def test_a_stated_link_is_under_its_router_again_once_all_its_households_are():
-    village, addresses = Village(), ["100.64.1.1", "100.64.2.1"]
-    village.load([ListedHousehold("", (f"{each}/32",), link="north") for each in addresses], StatedLink("north"))
+def test_a_household_that_uses_two_routes_is_not_held_to_the_slower():
+    village, addresses = Village(), ["203.0.113.7", "198.51.100.5"]
+    slow = StatedLink("management", ("198.51.100.0/24",), mbps=1)
+    village.load([ListedHousehold("", ("198.51.100.5/32", "203.0.113.0/24"))], slow)
+    village.run(3, addresses[1])
+    assert village.way(addresses[0])[-1] == "management"
+    for _ in range(6):
+        village.run(0.5, addresses[0]), village.run(0.5, addresses[1])
+        assert village.way(addresses[0])[-1] != "management"
+
+
+def sector_of(number):
+    village, addresses = Village(), [f"100.64.{n}.1" for n in range(number)]
     village.table.add("100.64.0.0/16", WLAN0, "10.0.0.2")
-    for interface, router, before in (WLAN0, "10.0.0.3", 1), (WLAN1, "10.0.0.2", 0), (WLAN0, "10.0.0.2", 2):
-        village.table.add("100.64.2.0/24", interface, router)
-        village.run(1, *addresses)
-        assert all(village.way(each) == [*["wlan0", "wlan0 to 10.0.0.2"][:before], "north"] for each in addresses)
+    listed = [ListedHousehold("", (f"{each}/32",), link="north") for each in addresses]
+    village.load(listed, StatedLink("north", mbps=3))
+    village.run(1, *addresses)
+    return village, addresses
+
+
+@pytest.mark.parametrize("interface", [WLAN0, WLAN1])
+@pytest.mark.parametrize("number", [2, 3, 10])
+def test_one_households_flapping_route_moves_its_neighbours_once_at_most(number, interface):
+    village, (flapping, *others) = sector_of(number)
+    links = set()
+    for way in [(interface, "10.0.0.3"), (WLAN0, "10.0.0.2")] * 4:
+        links.add(village.roster.placed_at(ip_address(others[0])).link)
+        village.table.add("100.64.0.0/24", *way)
+        village.run(2, flapping, *others)
+    assert len(links) == 1 + (number == 2 and interface == WLAN0)
+    village.now += REJOIN_S
+    village.run(1, flapping, *others)
+    assert all(village.way(each) == ["wlan0", "wlan0 to 10.0.0.2", "north"] for each in (flapping, *others))
 
 
 def test_among_thousands_a_busy_household_follows_its_route_within_a_step():
@@ -280,9 +305,7 @@ def test_an_unnamed_public_address_is_a_household_only_while_the_internet_is_not
         assert placed == versions and ("2000::/3" in village.prefixes) == (6 in versions)
 
 
-@pytest.mark.parametrize(
-    ("prefix", "own"), [("100.64.1.4/30", 2), ("100.64.1.4/30", 1), ("100.64.1.8/29", 5), ("100.64.1.4/31", 0)]
-)
+@pytest.mark.parametrize(("prefix", "own"), [("100.64.1.4/30", 2), ("100.64.1.4/30", 1), ("100.64.1.4/31", 0)])
 def test_on_a_subnet_between_two_routers_the_one_that_has_the_traffic_is_probed(prefix, own):
     """The other is the tower's, which would answer from before the radio."""
     village, network = Village(), ip_network(prefix)

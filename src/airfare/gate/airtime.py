@@ -4,7 +4,8 @@ HTB counts every byte alike, in one direction, in a tree of a few levels. Three 
 
 - A slow station's bytes cost more. Its sector's ceiling follows the last step's mix of stations, and while the sector
   is full the station's turns are shorter.
-- Some links share their air: the two directions of a half-duplex sector, and the sectors on one channel.
+- Some links share their air: the two directions of a half-duplex sector, and the sectors on one channel. So do the
+  copies of a stated link that several interfaces lead to.
 - A link that is too deep for HTB has no class above its children's.
 
 In the last two, each member's ceiling is what it would get by max-min fairness if it wanted all, and the others went on
@@ -12,7 +13,7 @@ as in the last step. So the ceilings add up to more than the capacity, and a sud
 """
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from operator import mul
 from typing import NamedTuple
@@ -115,10 +116,11 @@ _Member = tuple[Link, Direction]
 
 def _shared_airs(links: Sequence[Link]) -> Iterator[list[_Member]]:
     """If any link on a channel is half duplex, that channel carries both directions."""
-    sharing: defaultdict[str | Link, list[Link]] = defaultdict(list)
-    for link in links:
-        if link.hop.channel or link.hop.half_duplex:
-            sharing[link.hop.channel or link].append(link)
+    sharing: defaultdict[tuple[str | None, str], list[Link]] = defaultdict(list)
+    copies = Counter(link.hop.name for link in links if link.hop.is_stated)
+    for link, hop in ((each, each.hop) for each in links):
+        if hop.channel or hop.half_duplex or copies[hop.name] > 1:
+            sharing[hop.channel, "" if hop.channel else hop.name].append(link)
     for together in sharing.values():
         is_one_air = any(each.hop.half_duplex for each in together)
         for directions in [list(Direction)] if is_one_air else [[each] for each in DIRECTIONS]:

@@ -25,18 +25,13 @@ class Radios:
         self._seen_until: dict[str, float] = {}
 
     def hear(self, now: float, name: str, reading: Reading, until: float) -> None:
-        peers = [each for each in reading.peers if each.down_kbps or each.up_kbps or self._is_busy(each)]
-        best = _figures(peers, until)
+        best = _figures(reading.peers, until)
         scale = max(self._least_kbps(now, name, reading.airtime) / best.down_kbps, 1)
-        self._tree.tell(name, _figures(peers, until, scale))
+        self._tree.tell(name, _figures(reading.peers, until, scale))
         for peer in reading.peers if len(reading.peers) > 1 else ():
             household = self._household_at(peer.address) if peer.address else None
             if household and (station := _station(household, name)):
                 self._tree.tell(station, _figures([peer], until, scale))
-
-    def _is_busy(self, peer: Peer) -> bool:
-        """A driver may have no figure for an idle station, which then says nothing of its sector."""
-        return peer.address is not None and self._household_at(peer.address) in self._tree.busy
 
     def _least_kbps(self, now: float, name: str, airtime: float | None) -> float:
         """A figure can be late or stuck, so it counts only as far as nothing better is known.

@@ -220,8 +220,19 @@ class Roster:
         before = known.in_use or address
         is_elsewhere = address != before if is_a_link(prefix) else prefix != self._prefix_of(key, before)
         known.strayed_at = min(known.strayed_at, now) if is_elsewhere else math.inf
-        if not is_elsewhere or now >= known.strayed_at + SWITCH_S:
+        if not is_elsewhere or now >= known.strayed_at + SWITCH_S or self._is_held_back(known, before, address):
             known.in_use, known.strayed_at = address, math.inf
+
+    def _is_held_back(self, known: _Known, present: Address, other: Address) -> bool:
+        """While it uses two routes it belongs on the faster, since the slower would limit what does not cross it."""
+
+        def rank(address: Address) -> tuple[float, int]:
+            key, way = known.household.prefixes, self._route_to(known.household, address).way
+            prefix = self._prefix_of(key, address)
+            return min(hop.stated_kbps[Direction.DOWN] for hop in way), -key.index(prefix) if prefix else -len(key)
+
+        link = self._tree.households[known.household.prefixes].link
+        return any(group.full_steps for each in link.way() for group in each.groups) and rank(other) > rank(present)
 
     def _prefix_of(self, key: Key, address: Address) -> str | None:
         if key in self._plans:
@@ -266,7 +277,7 @@ class Roster:
             self._remove(key)
             return
         self._note_interface(known, route.way[0].name if is_named else None)
-        way, moved = self._entrances.join(key, route)
+        way, moved = self._entrances.join(now, key, route)
         self.place_again(each for each in moved if each != key)
         number = self._tree.households[key].number if key in self._tree.households else None
         if placed := self._tree.place(known.household, route.address, way):
@@ -291,7 +302,7 @@ class Roster:
 
     def _remove(self, key: Key) -> None:
         self._note_interface(self._known[key], None)
-        self.place_again(each for each in self._entrances.leave(key) if each != key)
+        self._entrances.leave(key)
         if household := self._tree.households.get(key):
             self._tree.remove(household)
             for prefix in key:

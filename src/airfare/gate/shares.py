@@ -38,6 +38,7 @@ SATURATED = 0.9  # of a link's capacity, or of a household's plan
 FULL_STEPS = 6  # for which a link is still called full, since a cut or a loss empties it for a moment
 EASED, EASING_STEPS = 0.85, 3
 SHORTEST_TURN = WEIGHTS[0]  # HTB sends at least a frame in a turn, which is this much of a usual one.
+NEARLY = 0.8  # of a frame. A turn that long is rounded up.
 LONGEST_SCALE, SCALED_STEPS = 4, 20  # Turns are lengthened up to so many times, and stay so for so many steps.
 TURN_STEP = 1.1  # Rounding turns to its powers spares most classes a change at most steps.
 SETTLED_STEPS = 4  # Calls keep their rates for so many steps after a cut, which may yet be undone.
@@ -73,6 +74,7 @@ class Group:
     level_kbps: float = math.inf  # what a turn yields at least, once the modest households have had what they use
     modest_turn: float = 1  # with which a modest household is sure of `plain_kbps`
     turn_scale: float = 1  # of all its turns, so that none that should be shorter than another is raised to a frame
+    least_download_turn: float = 0  # that its downloads keep, for the same reason
     scaled_steps: int = 0  # for which that stays
     booked_kbps: float = 0  # for the seats at meetings
     load: Load = field(default_factory=Load)
@@ -242,7 +244,7 @@ class Share:
         if not self.is_download or group.film_kbps == math.inf or group.is_upward:
             return 1
         part = stepped(max(group.download_kbps / group.film_kbps, SHORTEST_TURN * TURN_STEP), TURN_STEP)
-        return max(part, self.least_weight / self.weight)
+        return max(part, group.least_download_turn, self.least_weight / self.weight)
 
     @property
     def turn(self) -> float:
@@ -379,13 +381,22 @@ def _unbooked_calls_kbps(share: Share) -> float:
 
 
 def scale_turns(groups: list[Group], busy: Iterable[Share]) -> None:
-    """Where a full link has a turn that would be under a frame, all its turns are longer."""
+    """On a full link, no turn may be under a frame, or it would not be in proportion to the others.
+
+    For a download with a small weight, all downloads give up less to films. Only for a household whose call takes
+    nearly all its share are all turns longer, since every light user then waits longer.
+    """
     shortest: defaultdict[Group, float] = defaultdict(lambda: SHORTEST_TURN)
+    lightest: defaultdict[Group, float] = defaultdict(lambda: 1)
     for share in (each for each in busy if each.latest_bulk_kbps >= BUSY_KBPS):
-        if (turn := share.weight * min(share.download_turn, share.bulk_part)) < SHORTEST_TURN:
+        if (turn := share.weight * share.bulk_part) < NEARLY * SHORTEST_TURN:
             for group in share.group.path:
                 shortest[group] = min(shortest[group], max(turn, SHORTEST_TURN / LONGEST_SCALE))
+        for group in share.group.path if share.weight < 1 and share.is_download else ():
+            lightest[group] = min(lightest[group], max(share.weight, SHORTEST_TURN))
     for group in groups:
+        own = SHORTEST_TURN / lightest[group] if group in lightest and group.full_steps else 0
+        group.least_download_turn = max(own, group.parent.least_download_turn if group.parent else 0)
         scale = 1 / stepped(shortest[group] / SHORTEST_TURN, 2) if group in shortest and group.full_steps else 1
         scale = max(scale, group.parent.turn_scale if group.parent else 1)
         group.scaled_steps -= 1

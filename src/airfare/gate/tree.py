@@ -99,7 +99,7 @@ class Tree:
         self.newly_classed: set[Share] = set()  # The classifier has yet to be told of their classes.
         self.classes = tuple(Tracked[int, HtbClass]() for _ in Direction)
         self._free_links, self._free_households = list(LINKS), list(HOUSEHOLDS)
-        self._named: dict[str, list[Link]] = {}  # A link that has moved is in the tree twice, until it has drained.
+        self._named: dict[str, list[Link]] = {}  # A link is in the tree once for each interface that leads to it.
         self._unstated = 0  # links
         self._told: dict[str | Household, Figures] = {}
         self._draining: deque[_Draining] = deque()

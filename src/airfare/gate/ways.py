@@ -2,6 +2,7 @@
 
 import math
 import socket
+import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, suppress
@@ -19,7 +20,10 @@ from airfare.radio.settings import InterfaceSettings, LinuxSettings
 
 UNDER_THE_PACE = 0.997  # The relay's own queue for the interface comes after the gate's, and must stay empty.
 UNKNOWN_WAY = Hop("an unknown route", learns=False)
-LINK_BITS = 3  # A prefix with no more bits for hosts joins two routers, and the tower's is usually the first.
+LINK_BITS = 2  # A prefix with no more bits for hosts joins two routers, and the tower's is usually the first.
+# A stated link goes under a router that has the first part of its households, and stays while it has over the second.
+ADOPTED, KEPT = 0.75, 0.5
+REJOIN_S = 120.0  # after it has left a router, since each move rebuilds all its classes
 MOST_NESTED = 64  # prefixes of other households that are skipped, in the search for an address of a household's own
 
 Key = tuple[str, ...]
@@ -105,59 +109,64 @@ class Ways:
 
 
 class Entrances:
-    """Gives each stated link one place in the tree, and so one rate, however many routes lead to it.
+    """Gives each stated link one place under an interface, however many routers there lead to it.
 
-    A household's entrance is the hops before its first stated link. That link goes under the hops that the entrances of
-    all its households have in common, so nobody is held to the rate of a hop that it does not cross.
+    That is under the router of most of its households, or else directly under the interface. A link that is reached by
+    several interfaces has a place under each, and `airtime` divides its rate among those.
     """
 
     def __init__(self) -> None:
-        self._first_links: dict[Key, str] = {}
-        self._stated: defaultdict[str, _Approaches] = defaultdict(_Approaches)
+        self._places: dict[Key, tuple[str, str]] = {}  # the names of its first link, and of its first stated one
+        self._routers: defaultdict[tuple[str, str], _Routers] = defaultdict(_Routers)
 
-    def join(self, key: Key, route: Route) -> tuple[Sequence[Hop], Iterable[Key]]:
+    def join(self, now: float, key: Key, route: Route) -> tuple[Sequence[Hop], Iterable[Key]]:
         """Returns its way in the tree, and the households whose ways have changed by this."""
-        entrance = tuple(takewhile(lambda hop: not hop.is_stated, route.way))
+        entrance = list(takewhile(lambda hop: not hop.is_stated, route.way))
         stated = route.way[len(entrance) :]
-        moved = [] if stated and self._first_links.get(key) == stated[0].name else self.leave(key)
-        if not stated:
-            return route.way, moved
-        self._first_links[key], approaches = stated[0].name, self._stated[stated[0].name]
-        moved += approaches.change(key, entrance if route.is_known else None)
-        return [*approaches.shared, *stated], moved
+        if not (stated and entrance):
+            self.leave(key)
+            return route.way, ()
+        if self._places.get(key) != (place := (entrance[0].name, stated[0].name)):
+            self.leave(key)
+            self._places[key] = place
+        routers = self._routers[place]
+        before = routers.chosen and routers.chosen.name
+        routers.note(now, key, entrance[1] if entrance[1:] else None, is_known=route.is_known)
+        has_moved = before != (routers.chosen and routers.chosen.name)
+        return [entrance[0], *filter(None, [routers.chosen]), *stated], list(routers.households) if has_moved else ()
 
-    def leave(self, key: Key) -> list[Key]:
-        """Returns the households whose ways have changed by this."""
-        if (name := self._first_links.pop(key, None)) is None:
-            return []
-        moved = (approaches := self._stated[name]).change(key, None)
-        approaches.households.remove(key)
-        if not approaches.households:
-            del self._stated[name]
-        return moved
+    def leave(self, key: Key) -> None:
+        if place := self._places.pop(key, None):
+            self._routers[place].remove(key)
+            if not self._routers[place].households:
+                del self._routers[place]
 
 
-class _Approaches:
-    """To one stated link that has no parent."""
+class _Routers:
+    """Those on one interface that lead to one stated link."""
 
     def __init__(self) -> None:
-        self.households: set[Key] = set()
-        self.shared: tuple[Hop, ...] = ()
-        self._entrances: dict[Key, tuple[Hop, ...]] = {}  # that are known, with the latest last
-        self._users: Counter[str] = Counter()  # by the name of a hop
+        self.chosen: Hop | None = None
+        self.households: dict[Key, str | None] = {}  # each with its router's hop, which is "" for none, if it is known
+        self._users: Counter[str | None] = Counter()
+        self._left_at = -math.inf
 
-    def change(self, key: Key, entrance: tuple[Hop, ...] | None) -> list[Key]:
-        """Returns all the households if the shared hops have changed."""
-        self.households.add(key)
-        for hop in self._entrances.pop(key, ()):
-            self._users[hop.name] -= 1
-        if entrance:
-            self._entrances[key] = self.shared if entrance == self.shared else entrance  # That saves memory.
-            self._users.update(hop.name for hop in entrance)
-        before, latest = self.shared, next(reversed(self._entrances.values()), self.shared)
-        shared = tuple(takewhile(lambda hop: self._users[hop.name] == len(self._entrances), latest))
-        self.shared = before if shared == before else shared
-        return [] if [hop.name for hop in shared] == [hop.name for hop in before] else list(self.households)
+    def note(self, now: float, key: Key, hop: Hop | None, *, is_known: bool) -> None:
+        self.remove(key)
+        self.households[key] = name = (sys.intern(hop.name) if hop else "") if is_known else None
+        self._users[name] += 1
+        known = len(self.households) - self._users[None]
+        if self.chosen and known and self._users[self.chosen.name] <= KEPT * known:
+            self.chosen, self._left_at = None, now
+        if hop and is_known and (hop.name == self.chosen.name if self.chosen else self._may_adopt(now, hop, known)):
+            self.chosen = hop
+
+    def remove(self, key: Key) -> None:
+        if key in self.households:
+            self._users[self.households.pop(key)] -= 1
+
+    def _may_adopt(self, now: float, hop: Hop, known: int) -> bool:
+        return now >= self._left_at + REJOIN_S and self._users[hop.name] >= ADOPTED * known
 
 
 def names_on_the_way(address: Address, radio: LinuxSettings, households: Households) -> list[str]:
