@@ -192,6 +192,28 @@ async def test_a_capped_household_keeps_its_stream_for_a_lighter_title_while_the
         await until(lambda: home.terms() == [(500, 1000)])
 
 
+@pytest.mark.xfail(strict=True, reason="The old stream's stop and the new one's revision are two requests.")
+@in_a_loop
+async def test_a_capped_household_keeps_its_place_although_a_newcomer_asks_just_as_it_turns_to_a_heavier_title(
+    tmp_path,
+):
+    class Raced(Link):
+        async def _stop(self, request):
+            answer = await super()._stop(request)
+            self.room_kbps = sum(base_kbps for base_kbps, _ in self.terms())  # A newcomer takes all that is free.
+            return answer
+
+    write_one_rendition(tmp_path / "light", 1_140_000), write_one_rendition(tmp_path / "heavy", 1_540_000)
+    async with origin(tmp_path, home := Raced(2000), terms=TERMS) as player:
+        name = await stream_of(player, "/light/low-01.m4s")
+        ((base_kbps, _),) = home.terms()
+        home.cap(name, base_kbps)
+        await player.post("/light/manifest.mpd"), await fetch(player, "/heavy/manifest.mpd")
+        while (await player.head("/heavy/manifest.mpd")).headers["Airfare-State"] not in ("active", "refused"):
+            await asyncio.sleep(0.02)
+        assert home.terms()[0][0] >= base_kbps
+
+
 class Waiting(Home):
     """After a power cut, it says nothing of its earlier streams until a replica is back."""
 
