@@ -30,11 +30,14 @@ It passed the three scripts and my own tests. A new tester found six regressions
 
 [experiments/one-zone-for-a-cable.patch](experiments/one-zone-for-a-cable.patch) has it.
 
+A second tester then broke the first form of the shared limit. It let the lower channel's streams stay when two channels did not fit, which preempted out of rank, and its floor was too tight for a preempted stream to return, so an empty cable stayed empty. It also took the fastest line of a capacity file for the whole port.
+A channel now never preempts for another, and a file's figure is shared only behind one router.
+
 Where there are several ways to one neighbour, the survey gave the lowest channel of all of them. It now gives that of the way in use, and a stream on another way waits for the next survey, which takes up to 0.1 s.
 
 ## What is left
 
-- A cable's links on different channels learn of each other's starts from the next survey. Two that are admitted within 0.1 s may not fit, and one is then preempted.
+- A cable's links on different channels, such as those to two neighbours on a switch, learn of each other's starts from the next survey. Two that are admitted within 0.1 s may not fit, and both then run. So do those that a fall of the cable's figure leaves over it. Their upper layers are split by channel, which gave 87% of the optimum.
 - A gap between two radios on different channels is booked only on the first. One that arrives by a radio is booked there at its first hop's figure.
 - Two ways to one neighbour that are in use at once count as the slower, on one channel.
 - Two relays that send to a third across one switch do not share that relay's cable.

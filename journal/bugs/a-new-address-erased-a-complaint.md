@@ -6,6 +6,8 @@
 
 **The cause.** The history is kept by first prefix, and was asked only for today's. Names came from the last record.
 
-**The fix.** A household's history is that of all its prefixes, and of any unlisted one that was recorded under its name. Names come from today's file.
+**The fix.** A household's history is that of all its prefixes. Names come from today's file.
 
-**The test.** `test_a_household_whose_first_prefix_has_changed_keeps_its_history`, and the test after it.
+My first fix also gave it any unlisted prefix that was recorded under its name. A tester of the gate then had one Smith leave, and the other was given that one's past. Such periods are now left out as unknown.
+
+**The test.** `test_a_household_whose_first_prefix_has_changed_is_not_said_to_have_been_idle`, and the test after it.

@@ -113,11 +113,12 @@ def of_listed(path, name, prefixes, others=()):
     return asyncio.run(Reader().series(path, subject, MINUTE, 0, 2 * MIDNIGHT, listed))
 
 
-@pytest.mark.parametrize("prefixes", [["10.64.6.0/24", MILL.key], ["10.64.6.0/24"]], ids=["one more", "another"])
-def test_a_household_whose_first_prefix_has_changed_keeps_its_history(path, prefixes):
+@pytest.mark.parametrize(("kept", "kbps"), [([MILL.key], [2000, 3000]), ([], [3000])], ids=["one more", "another"])
+def test_a_household_whose_first_prefix_has_changed_is_not_said_to_have_been_idle(path, kept, kbps):
+    prefixes = ["10.64.6.0/24", *kept]
     moved = {Subject(Kind.HOUSEHOLD, prefixes[0]): household("the mill", 3)}
     write(path, [minute(0, 2), Minute(MIDNIGHT + MINUTE, MINUTE, moved)])
-    assert [each.down.kbps for each in of_listed(path, "the mill", prefixes).periods] == [2000, 3000]
+    assert [each.down.kbps for each in of_listed(path, "the mill", prefixes).periods] == kbps
 
 
 def test_a_prefix_that_passes_to_another_household_takes_its_history_and_the_new_name(path):

@@ -80,7 +80,10 @@ class Reader:
     async def series(
         self, path: Path, subject: Subject, span_s: int, since: float, until: float, listed: Listed | None = None
     ) -> Series:
-        """A `listed` household may have been recorded under other addresses. If under none, it has been idle."""
+        """A `listed` household may have been recorded under any of its prefixes. If under none, it has been idle.
+
+        A period is left out if its name then had traffic at an address that has gone, since that may be a namesake's.
+        """
         async with self._reading(path) as file:
             subjects = await file.subjects()
             numbers = [n for n, each in subjects.items() if each[:2] == subject or (listed and listed.was(each))]
@@ -92,8 +95,12 @@ class Reader:
                 async for start, seconds, packed in file.blocks(block, span_s, since, until):
                     figures, causes = packed.row(place) if packed else ([0.0] * WIDTH, {})
                     records[-1][start] = period_of(start, seconds, figures, causes, file.name_of)
-            whole = (start for start in records[0] if all(start in each for each in records))
-            periods = [max((each[start] for each in records), key=_traffic_kbps) for start in whole]
+            is_own = [not listed or subjects[number].key in listed.prefixes for number in numbers] or [True]
+            periods = []
+            for start in (start for start in records[0] if all(start in each for each in records)):
+                found = [each[start] for each in records]
+                if not any(_traffic_kbps(each) for each, own in zip(found, is_own, strict=True) if not own):
+                    periods.append(max(found, key=_traffic_kbps))
             return Series(listed.name if listed else subjects[numbers[0]].name, span_s, periods)
 
     async def worst(self, path: Path, since: float, until: float, count: int) -> Worst:

@@ -1,11 +1,15 @@
 """The links that leave by one cable share it, whatever their channels."""
 
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from airfare.protocol.constants import MAX_LOAD
 from airfare.protocol.ports import Link, LinkUse
 from airfare.radio.linux.cables import sharing_a_cable
+from airfare.radio.linux.interface import Interface, PlainRouter
+from airfare.radio.linux.kernel import KernelRoute
+from airfare.radio.settings import InterfaceSettings
 
 CABLE_KBPS = 10_000
 
@@ -25,11 +29,23 @@ def test_a_start_may_take_just_what_the_other_links_base_layers_leave(bases):
         assert abs(most_kbps - own - (MAX_LOAD * CABLE_KBPS - sum(bases))) < 5
 
 
-@given(st.lists(st.integers(100, 9000), min_size=2, max_size=5))
-def test_of_base_layers_that_do_not_fit_together_some_stay_and_those_fit(bases):
-    limits = shared(*((each, each) for each in bases))
-    kept = [own for own, (most_kbps, _) in zip(bases, limits, strict=True) if own <= most_kbps]
-    assert kept and sum(kept) < MAX_LOAD * CABLE_KBPS + 10
+@given(st.lists(st.integers(5000, 9000), min_size=2, max_size=5))
+def test_admitted_streams_on_several_channels_do_not_keep_each_other_preempted(bases):
+    for own, (most_kbps, _) in zip(bases, shared(*((each, each) for each in bases)), strict=True):
+        assert 1.006 * own < most_kbps < 1.02 * own
+
+
+@pytest.mark.xfail(strict=True, reason="no steward sees the ranks of both")
+def test_of_two_neighbours_streams_that_no_longer_fit_on_their_cable_one_is_preempted():
+    assert min(most_kbps for most_kbps, _ in shared((6000, 6000), (6000, 6000))) < 6000
+
+
+def test_a_capacity_files_figures_are_shared_only_by_the_links_through_one_router(tmp_path):
+    interface = Interface("gw", InterfaceSettings("eth0", capacity_file=tmp_path / "mbps"), [bytes(16)], True)
+    interface.note_plain_routers(dict.fromkeys(("farm", "mill"), PlainRouter("barn", KernelRoute(1, None))))
+    interface._kbps = {"barn": 5000, "abe": 5000, "zed": 5000}
+    assert interface.cable_of("farm") == interface.cable_of("mill") == ("barn", 5000)
+    assert interface.cable_of("abe") == ("eth0", None)
 
 
 def test_upper_layers_take_what_is_free_and_are_sure_of_an_equal_part():

@@ -113,8 +113,8 @@ def channel_limit(name: str) -> int:
     return _number(f"channel {name}")
 
 
-def cable_limit(interface: str) -> int:
-    return _number(f"cable {interface}")
+def cable_limit(name: str) -> int:
+    return _number(f"cable {name}")
 
 
 def _number(name: str) -> int:
