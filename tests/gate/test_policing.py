@@ -9,7 +9,7 @@ from ipaddress import ip_address
 
 import pytest
 
-from airfare.gate.classifier import POLICED_BURST_NS, STRANGER, STREAM_BURST_NS, Classifier
+from airfare.gate.classifier import POLICED_BURST_NS, QUIC_PORT, STRANGER, STREAM_BURST_NS, Classifier
 from airfare.gate.numbers import Direction
 from airfare.gate.queues import Queue
 from airfare.model.marks import DEMOTED_MARKS, MARKS
@@ -134,3 +134,12 @@ def test_a_link_is_not_charged_for_what_the_relay_will_drop_of_a_stream(bench, n
         allowed_bytes = 125 * PLAN_KBPS * (time.monotonic() - began + STREAM_BURST_NS / 1e9) + 1100
         charged_bytes = classifier.link_bytes(0, Direction.DOWN).streams
     assert charged_bytes == 0 if number == DROP else 20_000 < charged_bytes < allowed_bytes
+
+
+def test_the_address_in_use_is_that_of_a_transfer_and_not_of_a_call_beside_it(bench):
+    with policing(bench, kbps=math.inf) as classifier:
+        with socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as quic:
+            send_a_burst(bench, V6, 80, upward=False)  # The neighbour is then known.
+            quic.sendto(bytes(1000), (V6, QUIC_PORT))
+        send_a_burst(bench, V4, 1000, upward=False)
+        assert classifier.take_address_in_use(1) == ip_address(V6)

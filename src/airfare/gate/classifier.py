@@ -98,7 +98,7 @@ _WORDS = 17  # in a household's or a link's record: three totals for each direct
 _LINK, _MEETING = 6, 7  # The last is the booked meeting that has sent it something, until that is read.
 _SENT_AT_NS, _ASKED_AT_BYTES, _IS_TUNNELLING = 8, 9, 10  # The last has a word for each direction.
 _CLASSES = 12  # likewise: a bit for each `Part` whose class the kernel has
-_MARKED_AT_NS, _IN_USE = 14, 15  # The last is its address in its latest large packet, and takes two words.
+_MARKED_AT_NS, _IN_USE = 14, 15  # The last is its address in a recent large packet, and takes two words.
 
 
 class Classifier:
@@ -170,7 +170,7 @@ class Classifier:
         )
 
     def take_address_in_use(self, household: int) -> Address | None:
-        """Its own, in the latest large packet since the last call."""
+        """Its own, in a large packet since the last call. That is one of a transfer if there was any."""
         words = self._households.words[_WORDS * household + _IN_USE :][:2]
         packed, words[0], words[1] = words.tobytes(), 0, 0
         return _address(packed) if any(packed) else None
@@ -419,11 +419,16 @@ class Classifier:
         return [
             load(R1, 4, PACKET, SkBuff.LENGTH),
             jump_if(R1, "<=", SMALL_BYTES, "noted"),
+            load(R1, 8, RECORD, 8 * (_IN_USE + 1)),
+            jump_if(R1, "==", 0, "note its address"),
+            jump_if(CLASS, "!=", Part.BULK.value, "address noted"),  # A transfer that is held back has few packets.
+            "note its address",
             *(
                 each
                 for at in (0, 8)
                 for each in (load(R1, 8, STACK, _ADDRESS + at), store(8, RECORD, 8 * _IN_USE + at, R1))
             ),
+            "address noted",
             *(meeting if direction is Direction.DOWN else []),
             "noted",
         ]
