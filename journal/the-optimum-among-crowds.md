@@ -44,6 +44,18 @@ That last rule did not mend its seed. The run also needs an exchange across thre
 
 A second batch found two more. In 70000001209, which was our own regression, a zone of over 400 streams followed the advice that it had for only some of them, and its heavy stream stayed at its base layer. A crowd now follows advice only if all its streams have some. In 70000001441, a search swapped 26 like streams after 30 s, because they seemed to pay different prices elsewhere. In settled air, a search must now gain utility in its own zone.
 
+## What is left
+
+Five of those 1,500 crowds still miss the optimum, and are not traced. The first is an expected failure in `tests/lab/chaos/test_chaos.py`.
+
+| seed | streams | share |
+| --- | --- | --- |
+| 70000001695 | 139 | 94.5% |
+| 70000002274 | 148 | 94.8% |
+| 70000002186 | 709 | 90.7% |
+| 70000002262 | 782 | 94.7% |
+| 70000002335 | 866 | 93.5% |
+
 ## What it costs
 
 Zones hear of each other's prices in steps, so like streams can seem to pay different prices for a while, and are then swapped for no gain. In the first 12 s of still air, utility among 80 like streams on three zones has dipped to 0 for a moment. That is before the optimum is due.

@@ -80,6 +80,12 @@ def test_a_crowd_keeps_its_promises(number):
 
 
 @pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/the-optimum-among-crowds.md")
+def test_a_crowd_that_still_misses_the_optimum_reaches_it():
+    check_batch([crowds.SEEDS[1695]], late_share=0)
+
+
+@pytest.mark.slow
 def test_far_rivals_keep_their_promises_in_a_fade():
     check_batch([far_rivals.SEEDS[2]], late_share=0)
 
