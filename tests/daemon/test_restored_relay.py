@@ -1,15 +1,17 @@
 """A relay that was restored from a backup does not trust its disk, however often it restarts."""
 
 import asyncio
+import errno
 import shutil
 import time
 from contextlib import closing
 
 import pytest
 
+from airfare.daemon import mirror
 from airfare.daemon.shell import Shell, Tally
 from airfare.daemon.store import NEW_RELAY_FILE, Store
-from airfare.model.stream import Result, Show, Stop
+from airfare.model.stream import Cap, Result, Show, Start, Stop, Stream
 from airfare.protocol.ports import Link, Survey
 from airfare.radio.base import Enforcer
 from tests.daemon.gateways import Tails, gateway, simulate
@@ -52,4 +54,34 @@ def test_a_lone_gateways_backup_undoes_no_stop_and_denies_no_stream_at_any_resta
                     Result.UNAVAILABLE
                 ] * 2
 
+    simulate(story())
+
+
+@pytest.mark.parametrize(
+    "change", [Stop("film"), Cap("film", 1000), Start(Stream("new", "10.64.1.2", ((50, 1.0),), 0))]
+)
+def test_a_change_that_only_one_of_two_disks_has_is_not_confirmed_after_a_restart(tmp_path, monkeypatch, change):
+    def save(store, db, changes, usual=Store._save):
+        if store.folder in failing:
+            raise OSError(errno.EROFS, "read-only")
+        usual(store, db, changes)
+
+    async def story():
+        async with gateway(*folders) as town:
+            assert await town.start("film", 1000) is await town.start("other", 1000) is Result.OK
+        async with gateway(*folders) as town:
+            await asyncio.sleep(8)
+            failing.add(folders[0])
+            assert (await town.shell.ask(change)).result is Result.UNAVAILABLE
+        async with gateway(*folders) as town:
+            for wait_s in 0, 4, 4:
+                await asyncio.sleep(wait_s)
+                assert (await town.shell.ask(change)).result is Result.UNAVAILABLE
+            failing.clear()
+            await asyncio.sleep(5)
+            assert (await town.shell.ask(change)).result is Result.OK
+
+    folders, failing = (tmp_path / "first", tmp_path / "second"), set()
+    monkeypatch.setattr(mirror, "shared_disk", lambda *_: None)
+    monkeypatch.setattr(Store, "_save", save)
     simulate(story())

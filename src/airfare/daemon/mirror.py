@@ -33,6 +33,8 @@ class Mirror:
         self._count = self._confirmed = 0
         self._unconfirmed: dict[str, bytes | None] = {}  # the changes that only one copy may have
         self._complaint = ""
+        self.may_differ = False
+        """Whether the start has read rows that the other copy may still lack."""
         self._turn = asyncio.Lock()
 
     @property
@@ -62,6 +64,7 @@ class Mirror:
         if not any(contents) and (error := unreadable or damage or (StoreError(shared) if shared else None)):
             raise error
         self._later = _later_of(self._copies, contents)
+        self.may_differ = contents[0] != contents[1] or bool(shared)
         later, other, self._rows = self._copies[self._later], 1 - self._later, contents[self._later]
         self.disk_id, self._count, self._confirmed = later.disk_id, _count_in(self._rows), _confirmed_in(self._rows)
         if later.saved_id not in (None, self.disk_id):
@@ -103,6 +106,7 @@ class Mirror:
         for index in closed:
             if self._absent is None:
                 self._open(index, rows)
+        self.may_differ &= not self.writable
 
     def _open(self, index: int, rows: Rows) -> None:
         store = self._copies[index]
@@ -130,7 +134,7 @@ class Mirror:
                 elif isinstance(result, BaseException):
                     raise result
             if is_confirmed := results == [True, True]:
-                self._unconfirmed, self._confirmed = {}, self._count
+                self._unconfirmed, self._confirmed, self.may_differ = {}, self._count, False
             return is_confirmed
 
     async def _take_back(self, index: int) -> bool:
