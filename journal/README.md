@@ -29,6 +29,23 @@ older ones use older names, and their figures are of the commits that they name.
 
 [results.md](results.md) has the latest figures.
 
+## The bug round
+
+| entry | question | answer |
+| --- | --- | --- |
+| [two-disks-are-never-worse-than-one](two-disks-are-never-worse-than-one.md) | How can one bad disk leave the other unharmed? | Each is judged by itself, and the relay runs from the good one. |
+| [bookings-in-the-store](bookings-in-the-store.md) | Where do bookings and seats live? | In the store, with its checksums and both its disks. |
+| [no-successors](no-successors.md) | What does `send` do while a replica is dead, and who owns a household's cap? | It waits. The relay owns the cap. |
+| [waiting-in-place-of-the-ledgers-limits](waiting-in-place-of-the-ledgers-limits.md) | Can waiting replace the ledger's limits? | Some of them. See its attempts. |
+| [seats-that-nobody-knows-of](seats-that-nobody-knows-of.md) | When can a start take a forgotten seat? | Only where no relay has a sign of the doubt. |
+| [the-optimum-among-crowds](the-optimum-among-crowds.md) | Why did crowds miss the optimum? | See its causes. One crowd in 300 still does. |
+| [a-plan-needs-only-the-file](a-plan-needs-only-the-file.md) | How does a plan hold whatever the routes? | A packet with no class is policed at its plan. |
+| [one-share-for-each-household](one-share-for-each-household.md) | How does a household get one share, whatever it sends? | See its rules, and the reference that they are tested against. |
+| [a-stall-needs-evidence](a-stall-needs-evidence.md) | When may a relay call a stream unshaped? | Only on evidence of that stream's own packets. |
+| [the-hop-that-the-packets-take](the-hop-that-the-packets-take.md) | Where is a gap, or a shared cable, booked? | On the interface that the packets leave by. |
+| [sweeping-crowds](sweeping-crowds.md) | What do thousands of fresh runs of chaos find? | See its table. |
+| [changed-tests-of-the-bug-round](changed-tests-of-the-bug-round.md) | Which fault tests changed, and were any loosened? | See its review. |
+
 ## Toward 4.0
 
 | entry | question | answer |
