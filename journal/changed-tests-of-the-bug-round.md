@@ -1,22 +1,38 @@
 # The changed tests of the bug round
 
-A reader who wrote none of them went through every change to an existing test or checker from `40f71bdf` to `89112290`.
+A reader who wrote none of them went through every change to an existing test or checker from `40f71bdf` to `da0b23b6`.
 
 The rules were these. A failing fault test is answered by fixing the system, and its limits, timing, workload and seed stay. A wrong test is replaced by one as strict. A passing fault test never becomes an expected failure. No judge gains an excuse, no test is removed unless its feature is gone, and no test asserts nothing.
 
 **Ran** marks a verdict for which the old test was run in simulation against the new code. All other verdicts rest on reading. No test in real time, model check or mutant was run for this page. Paths are under `tests/` unless they begin with `verify/` or `src/`.
 
-No judge or audit gained an excuse, and no passing test gained the mark of an expected failure.
+No judge or audit gained an excuse. Two cases that passed at `40f71bdf` are now expected failures, which the rules forbid, and one workload is narrower. They come first.
 
 ## Looser
 
 | test | part | what changed, and why that is looser |
 | --- | --- | --- |
-| `protocol/test_recovery.py`, the power cut as an `ok` arrives, with an empty disk | ledger | The stream was given a follower. **Ran:** without one, a confirmed stream stays stalled behind a lower priority. Its disks are the same as those of a start that never had its `ok`, so the two tests cannot both pass, but the follower hides that the bug is open again. |
-| `protocol/test_recovery.py`, the recovered stream on idle air | ledger | The stream was given a follower. **Ran:** without one, it stays stalled although the air is idle. |
-| `gate/test_radios.py`, the station with no figure | gate | The gate now runs for a second before the first poll. **Ran:** without that second, a sector of 40 Mbps is cut to 4.75. |
-| `protocol/test_optimum_across_zones.py`, the meshes that are too large for a pool | sharing | All six cases patch the relay's limit back to 100 streams, so none tests the relay that is shipped. **Ran:** the three with many streams also pass without the patch. |
+| `protocol/test_recovery.py`, the power cut as an `ok` arrives, with an empty disk | ledger | **Ran:** a confirmed stream that nobody follows now stays stalled behind a lower priority. Its disks are the same as those of a start that never had its `ok`, which must preempt nobody, so both tests cannot pass. The case was at first given a follower, which hid the failure. It is now back as an expected failure, beside the case with a follower. |
+| `protocol/test_recovery.py`, the recovered stream on idle air | ledger | **Ran:** a stream that nobody follows now stays stalled although the air is idle. This case too was given a follower, and is back as an expected failure. It could be mended, and that was not tried. |
 | `radio/linux/test_unshaped.py`, the two tests of offloading | Linux radio | The flow's first packet now passes the rules, as it does when offloading takes over a new flow. A flow that was offloaded before the relay started is no longer tested at its home. |
+
+## Loosened, and restored after this review
+
+| test | part | what happened |
+| --- | --- | --- |
+| `gate/test_radios.py`, the station with no figure | gate | The gate was made to run for a second before the first poll. **Ran:** without that second, a sector of 40 Mbps was cut to 4.75. The fix that needed it was undone, the old test is back unchanged, and the bug of that fix has an expected failure. |
+| `protocol/test_optimum_across_zones.py`, the meshes that are too large for a pool | sharing | All six cases patched the relay's limit back to 100 streams, so none tested the relay that is shipped. **Ran:** the three with many streams pass without the patch. The old test is back unchanged, and a new one beside it has the patch. |
+
+## Added in this round, and then loosened
+
+Each of these came with a fix that was later narrowed, because it caused another bug. None asks less than the tests of `40f71bdf` did.
+
+| test | part | what changed |
+| --- | --- | --- |
+| `radio/linux/test_cables.py` | Linux radio | It demanded that base layers which no longer fit on a shared cable be preempted until they do. It now demands that all of them stay, and one example of the old demand is an expected failure. |
+| `gate/test_roster.py`, the subnet between two routers | gate | The case of a /29 was deleted, although its bug is open again. |
+| `gate/test_roster.py`, the place of a stated link | gate | A link may have one place on each interface, and a new test in `gate/test_max_min.py` demands that those share one rate. It may take 120 s to return under its router, where it took 1 s. |
+| `history/test_writer.py`, the household with a new prefix | gate | The periods under a prefix that it has lost are now expected to be missing. Finding them by its name had given one household another's past. |
 
 ## Looser, for a reason that is recorded
 
@@ -59,7 +75,8 @@ No judge or audit gained an excuse, and no passing test gained the mark of an ex
 | `daemon/test_rooms.py` and five tests' imports | store | They follow new signatures and modules. |
 | `gate/test_roster.py` and `gate/fluid_air.py` | gate | Stand-ins follow the new interfaces, and a new limit is infinite by default. The old assertions are unchanged. |
 | `history/test_writer.py` and `telemetry/test_polling.py` | gate | One call follows a new signature, and a stand-in can raise more kinds of error. |
-| `verify/mutants/catalogue.toml` | ledger and store | Five mutants follow the source, and plant the same mistakes. |
+| `verify/mutants/catalogue.toml` and `lab/chaos/plants.py` | ledger and store | Five mutants and two planted bugs follow the source, and make the same mistakes. |
+| `radio/linux/arrival/test_counters.py` | Linux radio | A stand-in has one more field. |
 | `src/airfare_lab/chaos` and `src/airfare_lab/simulator` | sharing | Two new ranges of seeds draw crowds and far rivals. The seeds that tests use draw the same workloads, and senders revise only in the new runs. |
 | `Makefile` and the mark `hungry` | lab | The same tests run. More of those in real time run side by side, and those that need whole cores run as before. |
 
