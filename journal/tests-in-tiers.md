@@ -17,4 +17,14 @@ their process had already solved an optimum, and its children spun waiting for H
 
 **On eight cores.** The tests in real time ran on a quarter as many workers as there are cores. They add up to 12,700 s, so two workers would take 106 minutes. But they use only 2,850 s of processor time.
 With eight workers on a machine whose load was between 20 and 45, 4 of 1,058 failed. Three of those had run out of processor: 28 emulated relays after a power cut, three emulators that start together, and a home with 10,000 streams. The fourth was [a bug](bugs/a-rivals-burst-made-a-link-seem-fast.md).
-So tests like those three are marked `hungry`, and still have four cores each. The rest have five workers for four cores. No limit or workload changed.
+So tests like those three are marked `hungry`, and still have four cores each. The rest have a worker for each core. No limit or workload changed.
+
+With ten workers and a load of about 45 on eight cores, three of the 1,088 tests in real time failed, and are now `hungry` too:
+
+| test | how it failed | three repeats at a load of 30 | the same at `40f71bdf` |
+| --- | --- | --- | --- |
+| a download that has just begun | 4,906 kbps, where 4,961 are asked | 5,222, 4,903 and 5,068 | 4,919, 5,082 and 5,053 |
+| downloads that begin at once | 12,539.08 kbps, where 12,539.13 are asked | about 13,700 | about 13,700 |
+| a household behind a router with no relay | lost base packets in the downloads' first second | passed | passed |
+
+So the first has no margin, in the old code either. The third's cause was not traced.

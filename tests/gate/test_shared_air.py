@@ -135,6 +135,7 @@ def expect_no_loss_as_downloads_begin(roofs, gateways, settings, figures_at_c=""
 
 @pytest.mark.parametrize("settings", ["", "learn = false"], ids=["learning", "not learning"])
 @pytest.mark.parametrize("gateways", ["c", "ac"])
+@pytest.mark.hungry
 def test_downloads_that_begin_at_once_cost_no_base_packet_even_in_their_first_moment(roofs, gateways, settings):
     expect_no_loss_as_downloads_begin(roofs, gateways, settings)
 
