@@ -27,4 +27,4 @@ With ten workers and a load of about 45 on eight cores, three of the 1,088 tests
 | downloads that begin at once | 12,539.08 kbps, where 12,539.13 are asked | about 13,700 | about 13,700 |
 | a household behind a router with no relay | lost base packets in the downloads' first second | passed | passed |
 
-So the first has no margin, in the old code either. The third's cause was not traced.
+So the first has no margin, in the old code either. The test of the long download has the same limit, and is marked too. The third's cause was not traced.
