@@ -123,7 +123,7 @@ def test_a_stop_that_a_full_disk_cannot_save_keeps_no_other_stream_in_doubt():
 @pytest.mark.parametrize("neighbours", ["", "x", "xyz"], ids=["alone", "one replica", "three, of which one is dead"])
 def test_a_home_that_cannot_write_resumes_its_streams_after_each_restart_and_confirms_nothing(neighbours, state):
     scenario = mixed(["hX", *(f"h{name}" for name in neighbours)], *crash(20, neighbours[2:]), duration_s=999)
-    simulation = Simulation(scenario, Hazards(disks=(DiskTrouble("h", 19, 100, state),)), make_relay=without_a_clock)
+    simulation = Simulation(scenario, Hazards(disks=(DiskTrouble("h", 19, 100, state),)))
     simulation.run_until(5)
     seen = confirmed(simulation, FILM).grant.version
     simulation.run_until(20)
@@ -155,13 +155,43 @@ def test_a_request_that_waits_names_the_disks_that_it_waits_for(faults, full_unt
     assert reply_words("stopped", reply).endswith(", ".join(awaited))
 
 
-@pytest.mark.parametrize(
-    "shows_its_version",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk has it"))],
+@pytest.mark.parametrize("state", [DiskState.FULL, DiskState.FAILING])
+@pytest.mark.parametrize("neighbours", ["", "x", "xyz"], ids=["alone", "one replica", "three, of which one is dead"])
+def test_a_home_with_no_clock_gives_out_no_version_until_it_can_save_its_epoch(neighbours, state):
+    scenario = mixed(["hX", *(f"h{name}" for name in neighbours)], *crash(20, neighbours[2:]), duration_s=999)
+    simulation = Simulation(scenario, Hazards(disks=(DiskTrouble("h", 19, 100, state),)), make_relay=without_a_clock)
+    simulation.run_until(5)
+    seen = confirmed(simulation, FILM).grant.version
+    simulation.run_until(20)
+    for _ in range(2):
+        reboot(simulation)
+        assert ask(simulation, "h", Refresh("film")).result is Result.UNAVAILABLE
+    simulation.run_until(110)
+    grant = confirmed(simulation, Refresh("film")).grant
+    assert (grant.state, grant.version > seen) == (State.ACTIVE, True)
+
+
+def with_a_clock_that_restarts(name, wall_time, **options):
+    """Each boot after the first begins at one later time, as with a clock that is set from a file."""
+    return Relay(name, wall_time=1000 * bool(options["saved"]), **options)
+
+
+LIKE_A_RIGHT_CLOCK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see journal/bugs/a-failing-disk-kept-streams-stalled.md"
 )
-def test_versions_rise_although_a_home_with_no_clock_could_save_its_last_epoch_nowhere(shows_its_version):
+
+
+@pytest.mark.parametrize(
+    ("make_relay", "shows_its_version"),
+    [
+        (Relay, False),
+        (with_a_clock_that_restarts, True),
+        pytest.param(with_a_clock_that_restarts, False, marks=LIKE_A_RIGHT_CLOCK),
+    ],
+)
+def test_versions_rise_although_a_home_could_save_its_last_epoch_nowhere(make_relay, shows_its_version):
     hazards = Hazards(disks=(DiskTrouble("h", 19, 99, DiskState.FULL),))
-    simulation = Simulation(mixed(["hX"], duration_s=999), hazards, make_relay=without_a_clock)
+    simulation = Simulation(mixed(["hX"], duration_s=999), hazards, make_relay=make_relay)
     simulation.run_until(5)
     confirmed(simulation, FILM)
     simulation.run_until(20)
