@@ -49,7 +49,9 @@ class RevisedWorld(World):
         return answer
 
     def _judge(self, box: str, request: Request, reply: Reply, is_awaited: bool) -> None:
-        is_turned_down = reply.verdict in (Verdict.REFUSED, Verdict.INVALID)
+        is_ambiguous = request.kind == "revise" and reply.verdict is Verdict.CONFLICT
+        self.expect(not is_ambiguous, self.knows_names, "a revision is refused because two streams have had its name")
+        is_turned_down = is_ambiguous or reply.verdict in (Verdict.REFUSED, Verdict.INVALID)
         super()._judge(box, request._replace(kind="follow") if is_turned_down else request, reply, is_awaited)
         if request.kind == "start" and is_turned_down and is_awaited and not reply.receipt:
             self.refused.add(request.value)
