@@ -11,8 +11,8 @@ No start is ever withdrawn, which is what [lost confirmed starts](an-ok-with-no-
 
 **What it costs.** A busy home syncs more often. If every disk loses the note, a confirmed stream waits for its follower before it preempts anybody.
 
-**What is left.** Such a stream is judged as a start is, so the seat of a preempted stream counts against it. It stays stalled on that idle airtime until it is followed, where it used to run. That has an expected failure.
+**A bug in that fix,** found by a review of changed tests. Such a stream was judged as a start is, so the seat of a preempted stream counted against it, and it stayed stalled on idle airtime. Once it has waited for 10 s, it now applies again with lapsed terms. Stewards leave out, for such a path alone, the seats that have been empty for 10 s. They call it preempted if higher ranks fill the group. No other path applies with such terms, so the wire format is unchanged.
 
-**Another design, on paper only,** would mend that. Such a stream could be admitted at the lowest rank. It would then keep a seat that refuses other starts, and would need a second path to get its own rank without a pause.
+**Another design, on paper only.** Such a stream could be admitted at the lowest rank. It would then keep a seat that refuses other starts, and would need a second path to get its own rank without a pause.
 
 **The tests.** `test_a_saved_start_that_is_never_asked_again_evicts_nobody` and those after it in `tests/protocol/test_recovery.py`, and the recovered start in `tests/protocol/test_forgotten_seats.py`.

@@ -24,5 +24,5 @@ What remains is a power cut of all of them before any has synced. Committing the
 Chaos seed 70006752 had such a cut, and an old disk at the home. Letting any follower restore the rank of a stream that the home's own disk lacked mended it. A tester then had an unanswered start evict a confirmed stream that way, in 3 runs of 3, so that was undone.
 On real relays, a busy home that was killed right after an `ok` still lost that rank once. Its datagrams had presumably not left yet, but that was not traced.
 
-**It is open again, in that one case.** Release 4.0 gave every saved start its rank, and so [a start with no sender preempted a confirmed stream](a-start-with-no-sender-preempted.md). With that mended, a confirmed stream whose `ok` is noted on no surviving disk stays stalled behind lower ranks until it is followed or its start is repeated.
-The disks are the same in both histories, so one of the two must give way. `test_a_stream_has_its_rank_although_the_power_fails_everywhere_as_its_ok_arrives` has that case as an expected failure.
+**That one case waits for a follower, by design.** Release 4.0 gave every saved start its rank, and so [a start with no sender preempted a confirmed stream](a-start-with-no-sender-preempted.md). With that mended, a confirmed stream whose `ok` is noted on no surviving disk stays stalled behind lower ranks until it is followed or its start is repeated.
+The disks are the same in both histories, so one of the two must give way. `test_a_stream_whose_ok_is_on_no_disk_preempts_nobody_until_it_is_followed_and_then_has_its_rank` has that case.

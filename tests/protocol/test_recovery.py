@@ -377,12 +377,12 @@ def test_a_start_that_was_never_answered_gets_its_ok_however_late_its_repeat_com
     [(), (Pause(35, "a"), Resume(40, "a")), (Crash(35, "a"), Restart(36, "a"))],
     ids=["no more faults", "a pause", "another crash"],
 )
-@pytest.mark.parametrize("priority", [1, -1])
-def test_a_saved_start_that_is_never_asked_again_evicts_nobody(faults, priority):
+@pytest.mark.parametrize(("priority", "state"), [(1, State.STALLED), (-1, State.PREEMPTED)])
+def test_a_saved_start_that_is_never_asked_again_evicts_nobody(faults, priority, state):
     simulation, _ = with_its_sender_away(*faults, priority=priority)
     assert states(simulation.finish(), "other") == [State.ACTIVE]
     grant = simulation.relay("a").session("s").grant
-    assert (grant.state, grant.cause.why) == (State.STALLED, Why.FULL)
+    assert (grant.state, grant.cause.why) == (state, Why.FULL)
 
 
 @pytest.mark.parametrize("onlooker", [stream.Show("s"), stream.Explain("s"), stream.Cap("s", 900)], ids=repr)
@@ -401,20 +401,14 @@ def test_a_recovered_stream_that_nobody_follows_runs_once_there_is_room_and_is_t
     assert ask(simulation, "a", request).result == "ok"
 
 
-def beside_a_stream_that_is_preempted(until, is_followed):
+def beside_a_stream_that_is_preempted(until, is_followed=False, priority=-1):
     """The other stream goes on to d, over a link on another channel that fades at 30 s.
 
-    The sender of s never asks again. It outranks the other unless it `is_followed`.
-    Returns the record, and the states of s with the times at which they began.
+    The sender of s never asks again. Returns the record, and the states of s with the times at which they began.
     """
     links = [link("ab", channel=2), link("bc", 0.8), link("aw", channel=3), link("bx", channel=4)]
     fading = link("cd", ((0, 40), (30, 0.1), (until, 40)), channel=5)
-    events = (
-        start(1, "ac", priority=-1 if is_followed else 1),
-        start(20, "bd", "other"),
-        Restart(25, "a"),
-        Restart(25, "w"),
-    )
+    events = start(1, "ac", priority=priority), start(20, "bd", "other"), Restart(25, "a"), Restart(25, "w")
     simulation = Simulation(mesh([*links, fading], *events, duration_s=60))
     simulation.watch(crash_before_the_ok(simulation))
     simulation.run_until(24)
@@ -433,30 +427,31 @@ def beside_a_stream_that_is_preempted(until, is_followed):
     return lines, began
 
 
-def test_a_recovered_stream_runs_on_the_idle_air_of_a_stream_that_stays_preempted():
-    lines, began = beside_a_stream_that_is_preempted(until=100, is_followed=True)
+@pytest.mark.parametrize("is_followed", [False, True])
+def test_a_recovered_stream_runs_on_the_idle_air_of_a_stream_that_stays_preempted(is_followed):
+    lines, began = beside_a_stream_that_is_preempted(until=100, is_followed=is_followed)
     assert list(began) == [State.STALLED, State.PREEMPTED, State.ACTIVE]
     assert states(lines, "other") == [State.ACTIVE, State.PREEMPTED]
     assert 0 < began[State.ACTIVE] - rates(lines, "other")[-1].t <= 14
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-start-with-no-sender-preempted.md")
-def test_a_recovered_stream_that_nobody_follows_runs_on_the_idle_air_of_a_stream_that_stays_preempted():
-    lines, began = beside_a_stream_that_is_preempted(until=100, is_followed=False)
-    assert (State.ACTIVE in began, states(lines, "other")) == (True, [State.ACTIVE, State.PREEMPTED])
-    assert 0 < began[State.ACTIVE] - rates(lines, "other")[-1].t <= 14
+def test_a_recovered_stream_that_nobody_follows_takes_the_seat_of_a_lower_rank_only_once_it_has_long_been_idle():
+    lines, began = beside_a_stream_that_is_preempted(until=100, priority=1)
+    assert (list(began), states(lines, "other")) == ([State.STALLED, State.ACTIVE], [State.ACTIVE, State.PREEMPTED])
+    assert 10 <= began[State.ACTIVE] - rates(lines, "other")[-1].t <= 14
 
 
 @pytest.mark.parametrize("dip_s", [3, 9])
-def test_a_recovered_stream_gives_the_air_back_to_a_higher_rank_that_a_dip_preempts(dip_s):
-    lines, began = beside_a_stream_that_is_preempted(until=30 + dip_s, is_followed=True)
+@pytest.mark.parametrize("is_followed", [False, True])
+def test_a_recovered_stream_gives_the_air_back_to_a_higher_rank_that_a_dip_preempts(dip_s, is_followed):
+    lines, began = beside_a_stream_that_is_preempted(until=30 + dip_s, is_followed=is_followed)
     assert State.PREEMPTED in began
     assert states(lines, "other") == [State.ACTIVE, State.PREEMPTED, State.ACTIVE]
 
 
 @pytest.mark.parametrize("dip_s", [3, 9])
 def test_a_recovered_stream_leaves_the_seat_of_a_stream_that_a_dip_preempts(dip_s):
-    lines, began = beside_a_stream_that_is_preempted(until=30 + dip_s, is_followed=False)
+    lines, began = beside_a_stream_that_is_preempted(until=30 + dip_s, priority=1)
     assert list(began) == [State.STALLED]
     assert states(lines, "other") == [State.ACTIVE, State.PREEMPTED, State.ACTIVE]
 
@@ -590,24 +585,31 @@ def test_a_home_that_has_opened_millions_of_paths_still_keeps_its_seats_after_a_
     assert not check(simulation.scenario, simulation.finish())
 
 
-LIKE_AN_UNANSWERED_START = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bugs/only-a-follower-saved-a-rank.md"
-)
-
-
-@pytest.mark.parametrize(
-    ("disk", "is_followed"),
-    [("kept", False), ("empty", True), pytest.param("empty", False, marks=LIKE_AN_UNANSWERED_START)],
-)
-def test_a_stream_has_its_rank_although_the_power_fails_everywhere_as_its_ok_arrives(disk, is_followed):
-    """If no disk is left that knows of the `ok`, only a follower tells it from a start that never had one."""
+def after_a_power_cut_as_the_ok_arrives(disk):
     simulation, _ = answered_before_the_crash(followed=False, crash_after_s=0)
     simulation.add(*(event for name in "bw" for event in (Crash(simulation.now, name), Restart(10, name))))
     simulation.run_until(24)
     simulation.restore({"a": {}} if disk == "empty" else {})
-    if is_followed:
-        simulation.at(25.1, lambda: simulation.hosts["a"].ask(stream.Refresh("s"), lambda _: None))
+    return simulation
+
+
+def test_a_stream_has_its_rank_with_no_word_from_its_sender_although_the_power_fails_everywhere_as_its_ok_arrives():
+    simulation = after_a_power_cut_as_the_ok_arrives("kept")
     simulation.run_until(35)
+    assert simulation.relay("a").session("s").grant.state is State.ACTIVE
+    assert simulation.grant("other").state is State.PREEMPTED
+
+
+@pytest.mark.parametrize("followed_at", [25.1, 35, 45])
+def test_a_stream_whose_ok_is_on_no_disk_preempts_nobody_until_it_is_followed_and_then_has_its_rank(followed_at):
+    """Only a follower tells it from a start that never had an `ok`."""
+    simulation = after_a_power_cut_as_the_ok_arrives("empty")
+    simulation.run_until(followed_at)
+    assert states(simulation.hosts["b"].lines, "other") == [State.ACTIVE]
+    if followed_at >= 35:
+        assert simulation.relay("a").session("s").grant.state is State.STALLED
+    simulation.hosts["a"].ask(stream.Refresh("s"), lambda _: None)
+    simulation.run_until(followed_at + 9.9)
     assert simulation.relay("a").session("s").grant.state is State.ACTIVE
     assert simulation.grant("other").state is State.PREEMPTED
 

@@ -30,7 +30,7 @@ from airfare.protocol.allocation.constants import (
     VACATED_S,
 )
 from airfare.protocol.allocation.facts import Clearance, LinkFacts
-from airfare.protocol.constants import ANSWER_S, MAX_LOAD
+from airfare.protocol.constants import ANSWER_S, MAX_LOAD, SEAT_S
 from airfare.protocol.wire import Obstacle, Standing
 from airfare.protocol.worker import breathe
 
@@ -149,7 +149,7 @@ class Queue:
         obstacle, group = max(
             verdicts, key=lambda each: (each[0], each[1].load.seats + need[each[1]]), default=(Obstacle.NONE, None)
         )
-        if group and obstacle is Obstacle.REFUSED and any(link.facts.is_a_guess for link in group.links):
+        if group and obstacle >= Obstacle.REFUSED and any(link.facts.is_a_guess for link in group.links):
             obstacle = Obstacle.QUEUED
         needs_clearance = obstacle > Obstacle.QUEUED or not (obstacle or path.facts.reserved)
         is_uncleared = needs_clearance and self._clearance(path, Clearance.STARTS) < Clearance.STARTS
@@ -170,20 +170,21 @@ class Queue:
 
         Nor does a start that has queued, or the last seats would go to one start after another, and the rest time out.
         """
-        load = group.load
+        load, idle = group.load, self._idle_for(path, group)
         limit = (
             RESUME_LIMIT if path.facts.terms.waited_s is None or path.facts.reserved or path.has_queued else ADMIT_LIMIT
         )
         needed = self._ahead[group] + airtime
-        fits = load.certain + needed <= limit and self._taken(path, group) + needed <= RESUME_LIMIT
+        fits = load.certain - idle + needed <= limit and self._taken(path, group) + needed <= RESUME_LIMIT
         vacated = self._vacated_for(path, group) if not fits or path.facts.obstacle_elsewhere else 0
         if vacated and load.certain + vacated + airtime > REFUSE_LIMIT:
             return Obstacle.REFUSED
         if fits:
             return Obstacle.NONE
-        if load.certain + airtime > REFUSE_LIMIT:
-            return Obstacle.REFUSED
-        return Obstacle.EXPIRING if load.admitted + airtime > REFUSE_LIMIT else Obstacle.QUEUED
+        if load.certain - idle + airtime > REFUSE_LIMIT:
+            is_outranked = path.facts.terms.may_use_idle_seats and self._seats_above(path, group) + airtime > MAX_LOAD
+            return Obstacle.PREEMPTED if is_outranked else Obstacle.REFUSED
+        return Obstacle.EXPIRING if load.admitted - idle + airtime > REFUSE_LIMIT else Obstacle.QUEUED
 
     def _vacated_for(self, path: Path, group: Group) -> float:
         """Returns the load of the streams that have just ended, if it counts against this start.
@@ -242,7 +243,28 @@ class Queue:
         counted = path.stream.counted
         own = [link for link in path.route.links if link.kbps and not counted[link].certain and counted[link].seats]
         own_load = sum([counted[link].seats / link.kbps for link in own if group in link.groups])
-        return group.load.seats - own_load - self._spare_seats(group)
+        return group.load.seats - own_load - self._spare_seats(group) - self._idle_for(path, group)
+
+    def _idle_for(self, path: Path, group: Group) -> float:
+        """A recovered stream cannot be refused, so it would wait for ever behind a stream that never fits.
+
+        It therefore leaves out the seats that have been empty for longer than they are promised.
+        """
+        return _seats(group, self._is_idle) if path.facts.terms.may_use_idle_seats else 0
+
+    def _seats_above(self, path: Path, group: Group) -> float:
+        return _seats(group, lambda other: other.rank < path.rank and not self._is_idle(other))
+
+    def _is_idle(self, path: Path) -> bool:
+        return all(not each.facts.held and self._now >= each.idle_since + SEAT_S for each in path.stream.paths)
+
+
+def _seats(group: Group, counts: Callable[[Path], bool]) -> float:
+    """Returns the load of some of the admitted streams' base layers."""
+    admitted = (path for path in paths_in([group]) if path.facts.standing >= Standing.ADMITTED)
+    streams = {path.stream: None for path in admitted if counts(path)}
+    seats = [(link, sums.certain) for each in streams for link, sums in each.counted.items()]
+    return sum([kbps / link.kbps for link, kbps in seats if link.kbps and group in link.groups])
 
 
 def _may_use_an_old_permit(path: Path) -> bool:

@@ -481,6 +481,7 @@ class Allocator:
     def _send(self, path: Path, reserved: int) -> None:
         facts, last = path.facts, path.ruling
         self._unsent.pop(path, None)
+        path.idle_since = math.inf if reserved or facts.sending else min(path.idle_since, self._clock.now)
         if not facts.takes_rulings:
             return
         # A ruling can replace a preemption that is still in the mail, and a limit of 0 would then stall the sender.
