@@ -384,6 +384,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A home lost a quorum that it already had](a-vote-died-with-its-voter.md)
 - [A VPN beside a download took the neighbours' shares](a-vpn-beside-a-download-took-two-shares.md)
 - [A request that waited did not say for what](a-wait-did-not-say-for-what.md)
+- [The ledger's model took a revision's 409 for an `ok`](the-model-took-a-conflict-for-an-ok.md)
 - [A cap that waited for a commit undid a later one](a-waiting-cap-lost-its-place.md)
 - [A wide channel missed its upper part](a-wide-channel-missed-its-upper-part.md)
 - [A start took the air of a stream whose route was withdrawn for a moment](a-withdrawn-route-gives-up-its-seats.md)
