@@ -1,25 +1,26 @@
 # The changed tests of the bug round
 
-A reader who wrote none of them went through every change to an existing test or checker from `40f71bdf` to `da0b23b6`.
+A reader who wrote none of them went through every change to an existing test or checker from `40f71bdf` to `a1212c19`.
 
 The rules were these. A failing fault test is answered by fixing the system, and its limits, timing, workload and seed stay. A wrong test is replaced by one as strict. A passing fault test never becomes an expected failure. No judge gains an excuse, no test is removed unless its feature is gone, and no test asserts nothing.
 
 **Ran** marks a verdict for which the old test was run in simulation against the new code. All other verdicts rest on reading. No test in real time, model check or mutant was run for this page. Paths are under `tests/` unless they begin with `verify/` or `src/`.
 
-No judge or audit gained an excuse. Two cases that passed at `40f71bdf` are now expected failures, which the rules forbid, and one workload is narrower. They come first.
+No test that passed at `40f71bdf` is now an expected failure, and the audit gained no excuse. But one case was replaced by a weaker one, one workload is narrower, and the ledger's model allows one new refusal. Those come first.
 
 ## Looser
 
 | test | part | what changed, and why that is looser |
 | --- | --- | --- |
-| `protocol/test_recovery.py`, the power cut as an `ok` arrives, with an empty disk | ledger | **Ran:** a confirmed stream that nobody follows now stays stalled behind a lower priority. Its disks are the same as those of a start that never had its `ok`, which must preempt nobody, so both tests cannot pass. The case was at first given a follower, which hid the failure. It is now back as an expected failure, beside the case with a follower. |
-| `protocol/test_recovery.py`, the recovered stream on idle air | ledger | **Ran:** a stream that nobody follows now stays stalled although the air is idle. This case too was given a follower, and is back as an expected failure. It could be mended, and that was not tried. |
-| `radio/linux/test_unshaped.py`, the two tests of offloading | Linux radio | The flow's first packet now passes the rules, as it does when offloading takes over a new flow. A flow that was offloaded before the relay started is no longer tested at its home. |
+| `protocol/test_recovery.py`, the power cut as an `ok` arrives, with an empty disk | ledger | **Ran:** the old case fails, since a confirmed stream that nobody follows now stays stalled behind a lower priority. Its disks are the same as those of a start that never had its `ok`, which must preempt nobody, so both tests cannot pass. Its replacement has the same faults. It demands that nobody is preempted until a follower appears, and that the stream then has its rank within 9.9 s. That is as much as can be asked, but it is less than before. The promises state the exception, and no expected failure shows it. |
+| `radio/linux/test_unshaped.py`, the two tests of offloading | Linux radio | The flow's first packet now passes the rules, as it does when offloading takes over a new flow. A flow that was offloaded before the relay started is no longer tested at its home, and is not among the known issues. |
+| `verify/ledger/revisings.py` | ledger | A revision can now get 409 because two streams have had its name. The model took that for an `ok`, and now judges it as a refusal, which must never take effect. The 409 is a failure within the model's bounds for names, and is only counted beyond them. That is a true correction, but it allows an answer that did not exist before. |
 
 ## Loosened, and restored after this review
 
 | test | part | what happened |
 | --- | --- | --- |
+| `protocol/test_recovery.py`, the recovered stream on idle air and after a dip | ledger | The stream was given a follower. **Ran:** without one, it stayed stalled although the air was idle. The system was then mended, and the old cases pass with their old workload and assertions. |
 | `gate/test_radios.py`, the station with no figure | gate | The gate was made to run for a second before the first poll. **Ran:** without that second, a sector of 40 Mbps was cut to 4.75. The fix that needed it was undone, the old test is back unchanged, and the bug of that fix has an expected failure. |
 | `protocol/test_optimum_across_zones.py`, the meshes that are too large for a pool | sharing | All six cases patched the relay's limit back to 100 streams, so none tested the relay that is shipped. **Ran:** the three with many streams pass without the patch. The old test is back unchanged, and a new one beside it has the patch. |
 
@@ -32,6 +33,7 @@ Each of these came with a fix that was later narrowed, because it caused another
 | `radio/linux/test_cables.py` | Linux radio | It demanded that base layers which no longer fit on a shared cable be preempted until they do. It now demands that all of them stay, and one example of the old demand is an expected failure. |
 | `gate/test_roster.py`, the subnet between two routers | gate | The case of a /29 was deleted, although its bug is open again. |
 | `gate/test_roster.py`, the place of a stated link | gate | A link may have one place on each interface, and a new test in `gate/test_max_min.py` demands that those share one rate. It may take 120 s to return under its router, where it took 1 s. |
+| `protocol/ledger/test_waits_that_end.py`, the home that cannot write | ledger | It now has a clock. A home with none must wait for its disk, as it did before this round, because it had repeated versions. A clock that is set back can still do that, which is an expected failure. |
 | `history/test_writer.py`, the household with a new prefix | gate | The periods under a prefix that it has lost are now expected to be missing. Finding them by its name had given one household another's past. |
 
 ## Looser, for a reason that is recorded
@@ -51,7 +53,7 @@ Each of these came with a fix that was later narrowed, because it caused another
 
 | test | part | what changed |
 | --- | --- | --- |
-| `protocol/test_recovery.py` and `protocol/test_forgotten_seats.py` | ledger | A start that never had its `ok` must again evict nobody, at priorities 1 and 5, and must leave the seat of a stream that a dip preempts. The test that gives the air back after a dip now has a follower, and the restored test covers the case with none. |
+| `protocol/test_recovery.py` and `protocol/test_forgotten_seats.py` | ledger | A start that never had its `ok` must again evict nobody, at priorities 1 and 5, and must leave the seat of a stream that a dip preempts. The limit of 10 to 14 s for taking an idle seat is back too. |
 | `protocol/ledger/test_waits.py` | ledger | The full disk with one replica lost its expected failure. |
 | `verify/ledger` | ledger | The judge lost the excuse for a cap that a receipt shows. It now checks that no abandoned stream returns unjudged, that no cap is written below the base layer, and that every request ends. There are two new kinds of story, and neighbours have awkward names. Homes learn that their disk fails, as real ones do. |
 | `protocol/test_pending_starts_in_a_fade.py`, the longest and slowest path | sharing | Its hops lost their 20 ms of jitter, with which both starts were refused and nothing was checked. It now demands both `ok`s, and its limits are unconditional. |
@@ -78,7 +80,7 @@ Each of these came with a fix that was later narrowed, because it caused another
 | `verify/mutants/catalogue.toml` and `lab/chaos/plants.py` | ledger and store | Five mutants and two planted bugs follow the source, and make the same mistakes. |
 | `radio/linux/arrival/test_counters.py` | Linux radio | A stand-in has one more field. |
 | `src/airfare_lab/chaos` and `src/airfare_lab/simulator` | sharing | Two new ranges of seeds draw crowds and far rivals. The seeds that tests use draw the same workloads, and senders revise only in the new runs. |
-| `Makefile` and the mark `hungry` | lab | The same tests run. More of those in real time run side by side, and those that need whole cores run as before. |
+| `Makefile` and the mark `hungry` | lab | The same tests run. More of those in real time run side by side, and those that need whole cores run as before, four tests of the gate among them. |
 
 ## New tests
 
