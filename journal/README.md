@@ -38,7 +38,7 @@ older ones use older names, and their figures are of the commits that they name.
 | [no-successors](no-successors.md) | What does `send` do while a replica is dead, and who owns a household's cap? | It waits. The relay owns the cap. |
 | [waiting-in-place-of-the-ledgers-limits](waiting-in-place-of-the-ledgers-limits.md) | Can waiting replace the ledger's limits? | Some of them. See its attempts. |
 | [seats-that-nobody-knows-of](seats-that-nobody-knows-of.md) | When can a start take a forgotten seat? | Only where no relay has a sign of the doubt. |
-| [the-optimum-among-crowds](the-optimum-among-crowds.md) | Why did crowds miss the optimum? | See its causes. One crowd in 300 still does. |
+| [the-optimum-among-crowds](the-optimum-among-crowds.md) | Why did crowds miss the optimum? | See its causes. A few still do. |
 | [a-plan-needs-only-the-file](a-plan-needs-only-the-file.md) | How does a plan hold whatever the routes? | A packet with no class is policed at its plan. |
 | [one-share-for-each-household](one-share-for-each-household.md) | How does a household get one share, whatever it sends? | See its rules, and the reference that they are tested against. |
 | [a-stall-needs-evidence](a-stall-needs-evidence.md) | When may a relay call a stream unshaped? | Only on evidence of that stream's own packets. |

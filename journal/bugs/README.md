@@ -384,7 +384,6 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A home lost a quorum that it already had](a-vote-died-with-its-voter.md)
 - [A VPN beside a download took the neighbours' shares](a-vpn-beside-a-download-took-two-shares.md)
 - [A request that waited did not say for what](a-wait-did-not-say-for-what.md)
-- [The ledger's model took a revision's 409 for an `ok`](the-model-took-a-conflict-for-an-ok.md)
 - [A cap that waited for a commit undid a later one](a-waiting-cap-lost-its-place.md)
 - [A wide channel missed its upper part](a-wide-channel-missed-its-upper-part.md)
 - [A start took the air of a stream whose route was withdrawn for a moment](a-withdrawn-route-gives-up-its-seats.md)
@@ -670,6 +669,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [The map dropped the streams that a restarted home had yet to recover](the-map-dropped-streams-in-doubt.md)
 - [The map's page showed old or unknown figures as current](the-map-showed-old-figures-as-current.md)
 - [The map showed dead relays as up, or forgot them](the-map-stopped-polling-or-forgot.md)
+- [The ledger's model took a revision's 409 for an `ok`](the-model-took-a-conflict-for-an-ok.md)
 - [A relay overwrote the classes that the operator's firewall had chosen](the-operators-classes-were-overwritten.md)
 - [Beside a dead relay, viewers were told that the origin cannot reach its own](the-origin-blamed-its-own-relay.md)
 - [The origin booked a guess in place of a title's base layer](the-origin-booked-a-guess.md)
@@ -725,6 +725,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A proxy on two ports gives one address two streams](two-ports-give-two-streams.md)
 - [Two relays kept telling each other that they were unheard](two-relays-kept-saying-that-they-were-unheard.md)
 - [A refusal takes just over 10 s when a fade catches two starts](two-starts-in-a-fade.md)
+- [Two tests of time lost their draw](two-tests-lost-their-draw.md)
 - [A stream kept running that fitted beside each of two unheard rivals, and not both](two-unheard-rivals.md)
 - [Two players of one title in one home both froze, on an idle mesh](two-unnamed-players-froze.md)
 - [Two chaos runs failed, and were not traced at first](two-untraced-chaos-runs.md)

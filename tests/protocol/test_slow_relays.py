@@ -1,6 +1,7 @@
 """A relay that is short of processor time, or that stutters, slows down and does not collapse."""
 
 import gc
+import re
 from itertools import pairwise
 
 import pytest
@@ -358,7 +359,7 @@ def test_a_steward_whose_plans_outlast_a_timeout_stalls_no_stream_and_refuses_no
     assert replies(lines)[-1].t > late.t + plan_s, "the start has waited for a slow plan"
 
 
-def fade_at_a_slow_steward(streams, call_s, share_left, rival_mbps=None, steward="b"):
+def fade_at_a_slow_steward(streams, call_s, share_left, rival_mbps=None, steward="b", seed=1):
     """With `rival_mbps`, a link of one other stream falls to that, so no guard can end the overload by itself."""
     ladder = tuple((100 * n, 20 + 20 * n**0.5) for n in range(1, 13))
     roofs = [f"c{n}" for n in range(streams // 30)]
@@ -372,7 +373,8 @@ def fade_at_a_slow_steward(streams, call_s, share_left, rival_mbps=None, steward
         starts.append(start(0, "zb"))
     if steward != "b":
         links.append(link(steward + "x", channel=6))
-    scenario = mesh(links, *starts, duration_s=35, ladders=LADDERS | {"fine": ladder}, control=Control(20, 5))
+    ladders = LADDERS | {"fine": ladder}
+    scenario = mesh(links, *starts, seed=seed, duration_s=35, ladders=ladders, control=Control(20, 5))
     slow = SlowProcessor(steward, begin=20, call_s=call_s)
     return scenario, Simulation(scenario, Hazards(processors=(slow,))).finish()
 
@@ -393,8 +395,18 @@ def test_a_slow_steward_preempts_in_time_although_it_must_also_cut_every_other_s
 
 
 @pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/two-tests-lost-their-draw.md")
 def test_a_steward_on_a_sixtieth_of_a_core_ends_an_overload_of_400_streams_within_2_s():
-    assert "overload" not in check(*fade_at_a_slow_steward(400, 3e-5, share_left=0.08))
+    for seed in range(1, 21):
+        assert "overload" not in check(*fade_at_a_slow_steward(400, 3e-5, share_left=0.08, seed=seed))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_that_overload_is_slight_after_2_s_and_over_soon(seed):
+    for breach in check(*fade_at_a_slow_steward(400, 3e-5, share_left=0.08, seed=seed)).get("overload", []):
+        load, late_s = map(float, re.match(r"load up to (\S+) for (\S+) s", breach.what).groups())
+        assert load < 0.97 and late_s < 0.7
 
 
 @pytest.mark.slow

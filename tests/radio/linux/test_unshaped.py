@@ -48,14 +48,15 @@ async def stalls_as_unshaped(sender, relay):
     assert sender.grant.cause.relay == relay
 
 
-async def offload(interface, to, *, in_hardware):
+async def offload(interface, to, *, in_hardware, is_new=True):
     """Sends 1 Mbps as an offload does: past every `inet` chain, and in hardware past every queue as well.
 
-    As with any offload, the flow's first packet takes the ordinary way.
+    The first packet of a new flow takes the ordinary way. An older one was offloaded before the relay started.
     """
     with socket.socket(type=socket.SOCK_DGRAM) as ordinary:
         ordinary.connect((to, 9))
-        ordinary.send(bytes(100))
+        if is_new:
+            ordinary.send(bytes(100))
         source, port = ordinary.getsockname()
     ends = socket.inet_aton(source), socket.inet_aton(to), port, 9
     header = struct.pack("!BxH4xBB2x4s4sHH", 0x45, 1250, 64, socket.IPPROTO_UDP, *ends)
@@ -106,6 +107,21 @@ def test_offloading_of_any_kind_shows_in_the_counters(bench, monkeypatch, caplog
 
     if has_own_queue:
         bench.here.run(OWN_QUEUE.format("mesh0", "1:"))
+    monkeypatch.setattr(enforcer_module, "CHECK_S", 0.3)
+    bench.run(story)
+
+
+@pytest.mark.realtime
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its packets look like those of a second network")
+def test_a_flow_that_was_offloaded_before_the_relay_started_shows_in_the_counters(bench, monkeypatch):
+    async def story(enforcer):
+        enforcer.resume([session(TOP)])
+        await applied(enforcer)
+        offloading = asyncio.create_task(offload("mesh0", V4, in_hardware=False, is_new=False))
+        await asyncio.sleep(5)
+        offloading.cancel()
+        assert enforcer.unshaped.suspected == {"mesh0"}
+
     monkeypatch.setattr(enforcer_module, "CHECK_S", 0.3)
     bench.run(story)
 
