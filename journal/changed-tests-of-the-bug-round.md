@@ -1,19 +1,29 @@
 # The changed tests of the bug round
 
-A reader who wrote none of them went through every change to an existing test or checker from `40f71bdf` to `a1212c19`.
+A reader who wrote none of them went through every change to an existing test or checker from `40f71bdf` to `a1212c19`. A second such reader went on to `2f57639b`, by reading alone.
 
 The rules were these. A failing fault test is answered by fixing the system, and its limits, timing, workload and seed stay. A wrong test is replaced by one as strict. A passing fault test never becomes an expected failure. No judge gains an excuse, no test is removed unless its feature is gone, and no test asserts nothing.
 
 **Ran** marks a verdict for which the old test was run in simulation against the new code. All other verdicts rest on reading. No test in real time, model check or mutant was run for this page. Paths are under `tests/` unless they begin with `verify/` or `src/`.
 
-No test that passed at `40f71bdf` is now an expected failure, and the audit gained no excuse. But one case was replaced by a weaker one, one workload is narrower, and the ledger's model allows one new refusal. Those come first.
+Two tests that passed at `40f71bdf` are now expected failures, and so is the old workload of a third. The rules forbid that, so they come first. The audit gained no excuse. But one case was replaced by a weaker one, one workload is narrower, and the ledger's model allows one new refusal.
+
+## Passed before, and now expected to fail
+
+All three marks are strict, and the known issues list all three. The figures are from [the bug's entry](bugs/two-tests-lost-their-draw.md), and were not measured again.
+
+| test | part | verdict |
+| --- | --- | --- |
+| `protocol/test_slow_relays.py`, the steward on a sixtieth of a core | sharing | **It breaks the rules, although its form was asked for.** The review before this round found that it passed by its draw, and asked for 20 seeds and a mark until all pass. It now has both, with the same limit and workload. But that remedy was for the lateness of the old code. The mark came only after `85aab0d8` had made the test's own seed fail, and failures rose from 17 to 31 of 32. That is a regression and no lost draw, and it is not mended. The worst lateness did not grow. The loop ends at its first failure, so only seed 1 is played today. |
+| `protocol/test_bursts.py`, the long queue whichever datagrams are lost | sharing | **It breaks the rules.** It passed with all of its 30 seeds, five now fail, and the system was not mended. Its body is unchanged. The earlier review asked for marks on tests of the 10 s that pass with one lucky seed, but this one already played 30, and its case had failed with none of 20 others. Chance may explain it, since 13 and 21 failures in 600 prove no difference. Yet the known wait rose from 11 to 14 s, and the old code's worst in those 600 is not recorded. |
+| `radio/linux/test_unshaped.py`, the flow that was offloaded before the relay started | Linux radio | **The test is new, but in substance it breaks the rules.** At `40f71bdf`, offloading was noticed although no packet of the flow had passed the rules. That is what now fails. The mark shows a loss that the narrower workload had hidden, which is better than before, but mends nothing. It covers one of the three old cases: software, with no queue of the operator's. |
 
 ## Looser
 
 | test | part | what changed, and why that is looser |
 | --- | --- | --- |
 | `protocol/test_recovery.py`, the power cut as an `ok` arrives, with an empty disk | ledger | **Ran:** the old case fails, since a confirmed stream that nobody follows now stays stalled behind a lower priority. Its disks are the same as those of a start that never had its `ok`, which must preempt nobody, so both tests cannot pass. Its replacement has the same faults. It demands that nobody is preempted until a follower appears, and that the stream then has its rank within 9.9 s. That is as much as can be asked, but it is less than before. The promises state the exception, and no expected failure shows it. |
-| `radio/linux/test_unshaped.py`, the two tests of offloading | Linux radio | The flow's first packet now passes the rules, as it does when offloading takes over a new flow. A flow that was offloaded before the relay started is no longer tested at its home, and is not among the known issues. |
+| `radio/linux/test_unshaped.py`, the two tests of offloading | Linux radio | The flow's first packet now passes the rules, as it does when offloading takes over a new flow. A flow that was offloaded before the relay started is no longer noticed at its home. That is now a known issue, with the expected failure above. |
 | `verify/ledger/revisings.py` | ledger | A revision can now get 409 because two streams have had its name. The model took that for an `ok`, and now judges it as a refusal, which must never take effect. The 409 is a failure within the model's bounds for names, and is only counted beyond them. That is a true correction, but it allows an answer that did not exist before. |
 
 ## Loosened, and restored after this review
@@ -80,8 +90,15 @@ Each of these came with a fix that was later narrowed, because it caused another
 | `verify/mutants/catalogue.toml` and `lab/chaos/plants.py` | ledger and store | Five mutants and two planted bugs follow the source, and make the same mistakes. |
 | `radio/linux/arrival/test_counters.py` | Linux radio | A stand-in has one more field. |
 | `src/airfare_lab/chaos` and `src/airfare_lab/simulator` | sharing | Two new ranges of seeds draw crowds and far rivals. The seeds that tests use draw the same workloads, and senders revise only in the new runs. |
-| `Makefile` and the mark `hungry` | lab | The same tests run. More of those in real time run side by side, and those that need whole cores run as before, four tests of the gate among them. |
+| `Makefile` and the mark `hungry` | lab | The same tests run. Those in real time have a worker for each core, where at `40f71bdf` each had four cores. Those marked `hungry` still have four, so none runs in easier conditions than it did then, and no limit changed. Four tests of the gate were marked after three of them had [failed on overloaded cores](tests-in-tiers.md), and the workers were cut from five for every four cores. That breaks no rule, but mends nothing: two of the four have no margin, and why another lost base packets was not traced. |
 
 ## New tests
 
-Most new tests were skimmed, and none was found that would pass with nothing running. Those that forbid something also demand an answer, a rate or a packet.
+Most new tests up to `a1212c19` were skimmed, and none was found that would pass with nothing running. Those that forbid something also demand an answer, a rate or a packet.
+
+Two later ones bound the lateness that the new marks allow. Their limits were fitted to today's results, so neither replaces its old test with one as strict.
+
+| test | part | verdict |
+| --- | --- | --- |
+| `protocol/test_bursts.py`, the long queue within 15 s | sharing | It is sound. It plays the same 30 seeds for 16 s in place of 11, demands a reply to each of the 80 starts, and allows no other broken promise. But it allows 15 s where 10 are promised, for any number of starts and seeds, and drops the check for malformed datagrams. |
+| `protocol/test_slow_relays.py`, the overload that is slight and over soon | sharing | It is weak. It allows a load under 97% for 0.7 s beyond the 2 s, for each breach and not in all, and plays 3 of the 20 seeds. Its only assertion is in a loop over the breaches. That runs today, but with no stream running the test would pass and assert nothing, and only the strict mark beside it would tell. It should demand that the streams were admitted. |
