@@ -10,7 +10,7 @@ Two tests that passed at `40f71bdf` are now expected failures, and so is the old
 
 ## Passed before, and now expected to fail
 
-All three marks are strict, and the known issues list all three. The figures are from [the bug's entry](bugs/two-tests-lost-their-draw.md), and were not measured again.
+All three marks are strict, and the known issues list all three. The figures are from [the bug's entry](bugs/tests-that-lost-their-draw.md), and were not measured again.
 
 | test | part | verdict |
 | --- | --- | --- |

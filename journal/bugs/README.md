@@ -725,7 +725,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A proxy on two ports gives one address two streams](two-ports-give-two-streams.md)
 - [Two relays kept telling each other that they were unheard](two-relays-kept-saying-that-they-were-unheard.md)
 - [A refusal takes just over 10 s when a fade catches two starts](two-starts-in-a-fade.md)
-- [Two tests of time lost their draw](two-tests-lost-their-draw.md)
+- [Three tests of time lost their draw](tests-that-lost-their-draw.md)
 - [A stream kept running that fitted beside each of two unheard rivals, and not both](two-unheard-rivals.md)
 - [Two players of one title in one home both froze, on an idle mesh](two-unnamed-players-froze.md)
 - [Two chaos runs failed, and were not traced at first](two-untraced-chaos-runs.md)

@@ -113,7 +113,7 @@ def test_a_steady_flow_of_starts_on_a_long_route_does_not_hold_up_the_earlier_on
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/two-tests-lost-their-draw.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/tests-that-lost-their-draw.md")
 def test_a_long_queue_is_worked_off_in_time_whichever_datagrams_are_lost():
     for seed in range(60, 90):
         kept_promises(replace(scramble(66, rough=False), seed=seed))

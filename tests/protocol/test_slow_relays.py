@@ -145,11 +145,23 @@ def test_a_run_that_counts_calls_does_not_depend_on_the_runs_before_it(monkeypat
         gc.callbacks.pop()
 
 
-def test_such_a_flood_is_answered_in_time_although_it_comes_in_a_steady_state():
+def flood_in_a_steady_state(seed, duration_s):
     backbone = [link(ends, 1000, channel=n) for n, ends in enumerate(pairwise("abc"))]
     starts = [start(0 if n < 5 else 15, "ac", f"s{n}", "tiny") for n in range(305)]
-    scenario = mesh(backbone, *starts, duration_s=26, ladders={"tiny": TINY})
-    kept_promises(scenario, hazards=Hazards(processors=(SlowProcessor("b", begin=14, call_s=1e-5),)))
+    scenario = mesh(backbone, *starts, seed=seed, duration_s=duration_s, ladders={"tiny": TINY})
+    return scenario, Simulation(scenario, Hazards(processors=(SlowProcessor("b", begin=14, call_s=1e-5),))).finish()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/tests-that-lost-their-draw.md")
+def test_such_a_flood_is_answered_in_time_although_it_comes_in_a_steady_state():
+    for seed in range(1, 21):
+        assert not check(*flood_in_a_steady_state(seed, duration_s=26))
+
+
+def test_such_a_flood_breaks_no_other_promise_and_is_all_admitted_within_12_s():
+    scenario, lines = flood_in_a_steady_state(seed=1, duration_s=27)
+    assert check(scenario, lines).keys() <= {"answer"}
+    assert [reply.result for reply in replies(lines)] == [Result.OK] * 305
 
 
 @pytest.mark.slow
@@ -395,7 +407,7 @@ def test_a_slow_steward_preempts_in_time_although_it_must_also_cut_every_other_s
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/two-tests-lost-their-draw.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/tests-that-lost-their-draw.md")
 def test_a_steward_on_a_sixtieth_of_a_core_ends_an_overload_of_400_streams_within_2_s():
     for seed in range(1, 21):
         assert "overload" not in check(*fade_at_a_slow_steward(400, 3e-5, share_left=0.08, seed=seed))
@@ -404,7 +416,9 @@ def test_a_steward_on_a_sixtieth_of_a_core_ends_an_overload_of_400_streams_withi
 @pytest.mark.slow
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_that_overload_is_slight_after_2_s_and_over_soon(seed):
-    for breach in check(*fade_at_a_slow_steward(400, 3e-5, share_left=0.08, seed=seed)).get("overload", []):
+    scenario, lines = fade_at_a_slow_steward(400, 3e-5, share_left=0.08, seed=seed)
+    assert [reply.result for reply in replies(lines)] == [Result.OK] * 400
+    for breach in check(scenario, lines).get("overload", []):
         load, late_s = map(float, re.match(r"load up to (\S+) for (\S+) s", breach.what).groups())
         assert load < 0.97 and late_s < 0.7
 

@@ -59,6 +59,7 @@ class WatchedRelay(Relay):
         status = self.status()
         assert "malformed" not in status.dropped, f"{self.name} cannot read what a neighbour wrote"
         msgspec.json.encode([status, sessions, self.is_behind, self.is_starved, self.price_total])
+        msgspec.json.encode([self.unavailable(), self.knows_all_streams])
         live = list(self.listing(self._clock.now, with_ended=False))
         whole = list(self.listing(self._clock.now, with_ended=True))
         assert len(whole) == len(live) + self.ended_streams, f"{self.name} miscounts the streams that have ended"
