@@ -18,6 +18,8 @@ All three marks are strict, and the known issues list all three. The figures are
 | `protocol/test_bursts.py`, the long queue whichever datagrams are lost | sharing | **It breaks the rules.** It passed with all of its 30 seeds, five now fail, and the system was not mended. Its body is unchanged. The earlier review asked for marks on tests of the 10 s that pass with one lucky seed, but this one already played 30, and its case had failed with none of 20 others. Chance may explain it, since 13 and 21 failures in 600 prove no difference. Yet the known wait rose from 11 to 14 s, and the old code's worst in those 600 is not recorded. |
 | `radio/linux/test_unshaped.py`, the flow that was offloaded before the relay started | Linux radio | **The test is new, but in substance it breaks the rules.** At `40f71bdf`, offloading was noticed although no packet of the flow had passed the rules. That is what now fails. The mark shows a loss that the narrower workload had hidden, which is better than before, but mends nothing. It covers one of the three old cases: software, with no queue of the operator's. |
 
+Three later changes, in `6dcf4cba`, had no such reader. The flood in a steady state, in `protocol/test_slow_relays.py`, [lost its draw](bugs/tests-that-lost-their-draw.md) and became an expected failure of 20 seeds, beside a looser test that passes. The bound on the slow steward now also demands that its 400 streams be admitted. Chaos reads two more members of each relay.
+
 ## Looser
 
 | test | part | what changed, and why that is looser |

@@ -1,5 +1,7 @@
 # Results
 
+[Sweeping chaos with crowds](sweeping-crowds.md) has the simulated figures of the bug round. Those on real processes are older, and follow here.
+
 ## Toward 4.0
 
 ### The design's targets
